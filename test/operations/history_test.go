@@ -14,10 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// requireRepairOfAFlippedByte corrupts the first block file of a running producer, and waits for its original contents.
+// requireRepairOfAFlippedByte corrupts the first segment of a running producer, and waits for its original contents.
 func (c *cluster) requireRepairOfAFlippedByte(name string) {
-	paths, err := filepath.Glob(filepath.Join(c.getDataPath(name), "archive/blocks/*.blocks"))
-	require.NoError(c.t, err)
+	var paths []string
+	require.Eventually(c.t, func() bool {
+		paths, _ = filepath.Glob(filepath.Join(c.getDataPath(name), "archive/blocks/000000000001-*.segment"))
+		return len(paths) > 0
+	}, waitTimeout, pollPeriod, "the first block file must become a segment")
 	expected, err := os.ReadFile(paths[0])
 	require.NoError(c.t, err)
 	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)

@@ -34,13 +34,7 @@ func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 func NewChecksum() hash.Hash32 { return crc32.New(castagnoliTable) }
 
 // SyncPath makes the contents of a file, or the entries of a directory, durable.
-func SyncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func SyncPath(path string) error { return Disk{}.SyncPath(path) }
 
 // CreateDirectory durably creates path and its missing parents.
 func CreateDirectory(path string) error {

@@ -17,24 +17,27 @@ const ChunkBytes = 256 << 10
 // BulkChunkBytes is the size of a read or write that reaches the disk's bandwidth.
 const BulkChunkBytes = 2 << 20
 
-const temporarySuffix = ".tmp"
+// TemporarySuffix ends the name of a file that PrepareDirectory deletes.
+const TemporarySuffix = ".tmp"
 
 // WriteSmoothly writes data at offset in chunks, and waits for the writeback of each chunk before it
 // starts the next. A later fsync then has little to do. The data is not durable until that fsync.
-func WriteSmoothly(file *os.File, data []byte, offset int64) error {
-	return writeChunks(file, data, offset, ChunkBytes, func(*os.File, int64, int64) {})
+func (d Disk) WriteSmoothly(file *os.File, data []byte, offset int64) error {
+	return d.writeChunks(file, data, offset, ChunkBytes, func(*os.File, int64, int64) {})
 }
 
 // WriteInBulk is WriteSmoothly for a disk on which nothing urgent waits, and data that will not be read soon.
 // It writes larger chunks, and leaves none in the page cache.
-func WriteInBulk(file *os.File, data []byte, offset int64) error {
-	return writeChunks(file, data, offset, BulkChunkBytes, dropCache)
+func (d Disk) WriteInBulk(file *os.File, data []byte, offset int64) error {
+	return d.writeChunks(file, data, offset, BulkChunkBytes, dropCache)
 }
 
-func writeChunks(file *os.File, data []byte, offset int64, chunkBytes int, finishChunk func(file *os.File, offset, length int64)) error {
+func (d Disk) writeChunks(
+	file *os.File, data []byte, offset int64, chunkBytes int, finishChunk func(file *os.File, offset, length int64),
+) error {
 	for len(data) > 0 {
 		chunk := data[:min(len(data), chunkBytes)]
-		if _, err := file.WriteAt(chunk, offset); err != nil {
+		if err := d.WriteAt(file, chunk, offset); err != nil {
 			return err
 		}
 		if err := writeBack(file, offset, int64(len(chunk))); err != nil {
@@ -90,8 +93,11 @@ func LimitReader(ctx context.Context, reader io.Reader, limiter *rate.Limiter) i
 }
 
 // WriteFile atomically and durably replaces the file at path with what write produces.
-func WriteFile(path string, write func(io.Writer) error) error {
-	file, err := CreatePendingFile(filepath.Dir(path))
+func WriteFile(path string, write func(io.Writer) error) error { return Disk{}.WriteFile(path, write) }
+
+// WriteFile atomically and durably replaces the file at path with what write produces.
+func (d Disk) WriteFile(path string, write func(io.Writer) error) error {
+	file, err := d.CreatePendingFile(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
@@ -104,18 +110,21 @@ func WriteFile(path string, write func(io.Writer) error) error {
 
 // PrepareDirectory creates directory if it is missing, removes the pending files that a crash left in
 // it, makes its entries durable, and returns their names in order.
-func PrepareDirectory(directory string) ([]string, error) {
+func PrepareDirectory(directory string) ([]string, error) { return Disk{}.PrepareDirectory(directory) }
+
+// PrepareDirectory is described at the function of that name.
+func (d Disk) PrepareDirectory(directory string) ([]string, error) {
 	if err := CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
 	var names []string
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), temporarySuffix) {
+		if strings.HasSuffix(entry.Name(), TemporarySuffix) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
 		} else {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, errors.Join(err, SyncPath(directory))
+	return names, errors.Join(err, d.SyncPath(directory))
 }

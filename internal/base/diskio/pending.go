@@ -10,6 +10,7 @@ import (
 
 // PendingFile is written smoothly under a temporary name, and appears whole or not at all.
 type PendingFile struct {
+	disk Disk
 	file *os.File
 	// buffer holds the bytes from offset on.
 	buffer []byte
@@ -23,17 +24,27 @@ type PendingFile struct {
 
 // CreatePendingFile starts a file in directory. The caller must call Discard.
 func CreatePendingFile(directory string) (*PendingFile, error) {
-	file, err := os.CreateTemp(directory, "*"+temporarySuffix)
+	return Disk{}.CreatePendingFile(directory)
+}
+
+// CreatePendingFile starts a file in directory. The caller must call Discard.
+func (d Disk) CreatePendingFile(directory string) (*PendingFile, error) {
+	file, err := os.CreateTemp(directory, "*"+TemporarySuffix)
 	if err != nil {
 		return nil, err
 	}
-	return &PendingFile{file: file, buffer: AllocateAligned(ChunkBytes)[:0]}, nil
+	return &PendingFile{disk: d, file: file, buffer: AllocateAligned(ChunkBytes)[:0]}, nil
 }
 
 // CreateUncachedPendingFile is CreatePendingFile for a large file that will not be read soon. It writes chunkBytes,
 // a multiple of PageBytes, at a time.
 func CreateUncachedPendingFile(directory string, chunkBytes int) (*PendingFile, error) {
-	pending, err := CreatePendingFile(directory)
+	return Disk{}.CreateUncachedPendingFile(directory, chunkBytes)
+}
+
+// CreateUncachedPendingFile is described at the function of that name.
+func (d Disk) CreateUncachedPendingFile(directory string, chunkBytes int) (*PendingFile, error) {
+	pending, err := d.CreatePendingFile(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +78,8 @@ func (p *PendingFile) flush() error {
 	chunk, offset := p.buffer, p.offset
 	if p.direct != nil && len(chunk) == cap(chunk) && offset%PageBytes == 0 {
 		p.buffer, p.spare = p.spare, chunk
-		p.writes.Go(func() error {
-			_, err := p.direct.WriteAt(chunk, offset)
-			return err
-		})
-	} else if err := WriteSmoothly(p.file, chunk, offset); err != nil {
+		p.writes.Go(func() error { return p.disk.WriteAt(p.direct, chunk, offset) })
+	} else if err := p.disk.WriteSmoothly(p.file, chunk, offset); err != nil {
 		return err
 	}
 	p.offset, p.buffer = offset+int64(len(chunk)), p.buffer[:0]
@@ -88,10 +96,14 @@ func (p *PendingFile) Commit(name string) error {
 	if _, err := p.Flush(); err != nil {
 		return err
 	}
-	if err := p.file.Sync(); err != nil {
+	if err := p.disk.Sync(p.file); err != nil {
 		return err
 	}
-	return RenameDurably(p.file.Name(), filepath.Join(filepath.Dir(p.file.Name()), name))
+	directory := filepath.Dir(p.file.Name())
+	if err := os.Rename(p.file.Name(), filepath.Join(directory, name)); err != nil {
+		return err
+	}
+	return p.disk.SyncPath(directory)
 }
 
 // Discard closes the file, and removes it unless it was committed.

@@ -164,8 +164,8 @@ func (s *sealer) restore() error {
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
 		RetentionBlocks: s.RetentionBlocks, Logger: s.Logger, Remote: s.remote, NeedsSnapshot: s.NeedsSnapshot,
-		WasNeverRestored: s.WasNeverRestored,
-		Signer:           s.NewSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.Keys.Final,
+		WasNeverRestored: s.WasNeverRestored, EntriesDirectory: directory.EntriesPath(),
+		Signer: s.NewSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.Keys.Final,
 	})
 	if err != nil {
 		return err

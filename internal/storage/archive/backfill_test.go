@@ -114,7 +114,7 @@ func requireBackupWithIndex(t *testing.T, producer *testProducer, number uint64)
 	paths, err := filepath.Glob(filepath.Join(directory, "*", datadir.IndexName))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
-	index, err := history.OpenIndex(paths[0], history.NewLoad(), slog.New(slog.DiscardHandler))
+	index, err := history.OpenIndex(paths[0], history.IndexOptions{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer index.Close()
 	require.True(t, index.GetCoverage().Covers(number, number))
@@ -140,7 +140,7 @@ func TestCopyAsksNoSilentPeerForOfferedBlocks(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int64
 	copyExpiringBlocks(t, func(method string) {
-		if method == archiveapi.BlockMethod {
+		if method == archiveapi.SegmentMethod {
 			requestCount.Add(1)
 		}
 	})
@@ -189,7 +189,7 @@ func TestCopyStartsAboveTheBlocksThatExpiredDuringTheInventory(t *testing.T) {
 			source = outdated
 		}
 		archiveserver.NewHandler(source.Store, source).ServeHTTP(recorder, request)
-		if path.Base(request.URL.Path) == archiveapi.BlockMethod && isCopying.Load() {
+		if path.Base(request.URL.Path) == archiveapi.SegmentMethod && isCopying.Load() {
 			firstStatus.CompareAndSwap(0, int64(recorder.Code))
 		}
 		maps.Copy(writer.Header(), recorder.Header())
@@ -231,14 +231,13 @@ func TestBlocksAreCopiedOnceAPeerHasRemovedItsRetention(t *testing.T) {
 	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(1, 30) && producer.GetStatus().Floor == 1 })
 }
 
-// The first certificate and finality files end at block 4095.
 func TestProofsStayForAsLongAsTheirBlockIsStored(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 3)
 	producer := startProducer(t, final, Options{}).advance(3)
 	archivetest.WaitUntil(t, func() bool { _, isDurable, _ := producer.readCertificates(1); return isDurable })
 	signed := final.Network.SignFinality(summarizeBlock(final, 1), 0, 1)
-	require.NoError(t, producer.finality.Write([]chain.FinalityCertificate{signed}))
+	require.NoError(t, producer.segments.WriteFinality([]chain.FinalityCertificate{signed}))
 	producer.stop()
 
 	store := openStore(t, final, Options{Directory: producer.options.Directory, RetentionBlocks: 1, Signer: final.Network.Producers[0]})
@@ -247,17 +246,17 @@ func TestProofsStayForAsLongAsTheirBlockIsStored(t *testing.T) {
 	require.NoError(t, store.pruneFiles(t.Context()))
 	require.NoError(t, store.exchange.sweep(t.Context()))
 	require.True(t, store.blocks.GetCoverage().Covers(1, 3))
-	held, err := store.certificates.Read(1)
+	held, err := store.segments.ReadCertificates(1)
 	require.NoError(t, err)
 	require.False(t, held.IsEmpty())
-	require.Equal(t, signed, store.finality.Read(history.Range{First: 1, Last: 1})[0])
+	require.Equal(t, signed, store.segments.ReadFinality(history.Range{First: 1, Last: 1})[0])
 }
 
 func TestFirstStartAfterAnUpgradeComparesTheProofs(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 10)
 	directory := writeArchive(t, final, 10)
-	for _, name := range []string{verifiedName, datadir.CertificatesName} {
+	for _, name := range []string{history.ManifestName, history.TailName} {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
 	}
 	peer := startProducer(t, final, Options{}).advance(10)

@@ -196,7 +196,7 @@ func (s *Store) checkProofsCopied(ctx context.Context, stored history.Coverage, 
 	if !s.proofCopy.isPending.Load() {
 		return nil
 	}
-	return options.refuseOrWarn(errors.New("the certificates and finality signatures are not copied from both peers yet"), false)
+	return options.refuseOrWarn(errors.New("the certificates and finality signatures are not copied from the peers yet"), false)
 }
 
 func describeLoss(isLost bool) string {
@@ -226,8 +226,6 @@ func (s *Store) addSnapshotFile(stream *backup.Writer, height uint64) error {
 
 // addBackupFiles writes the archive as it was at height. It fails if a block of expected from floor on is gone, or if checkHold does.
 func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, floor, height uint64, checkHold func() error) error {
-	s.rewriteMutex.RLock()
-	defer s.rewriteMutex.RUnlock()
 	stream, err := backup.NewWriter(output, s.genesisSeal.Seal().BlockHash, height)
 	if err == nil && height > 0 {
 		err = s.addSnapshotFile(stream, height)
@@ -241,7 +239,7 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, floo
 		}
 	}
 	// The retention moves a block from the block files to the index and on to the pruned index, so this order misses none.
-	copied, err := s.blocks.VisitFiles(height, addTo(datadir.BlocksName))
+	copied, err := s.segments.VisitFiles(height, addTo(datadir.BlocksName))
 	if err = cmp.Or(err, checkHold()); err != nil {
 		return err
 	}
@@ -252,13 +250,6 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, floo
 	err = s.index.VisitFiles(max(s.GetCompleteFloor(), findFloorAfterGaps(copied, history.Coverage{{First: 1, Last: height}})), height, addTo(datadir.IndexName))
 	if err == nil {
 		err = s.prunedIndex.VisitFiles(math.MaxUint64, height, addTo(datadir.PrunedIndexName))
-	}
-	if err == nil {
-		err = s.certificates.VisitFiles(height, addTo(datadir.CertificatesName))
-	}
-	// The peers cannot sign again a block that they have pruned, or whose key they have destroyed.
-	if err == nil {
-		err = s.finality.VisitFiles(height, addTo(datadir.FinalityName))
 	}
 	if err = cmp.Or(err, checkHold()); err != nil {
 		return err

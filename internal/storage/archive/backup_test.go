@@ -160,8 +160,9 @@ func TestBackupFailsWhileTheBlocksOfItsSnapshotAreNotWritten(t *testing.T) {
 // requireArchiveEndsAt expects an archive that has the blocks or the index up to height, and nothing about a later block.
 func requireArchiveEndsAt(t *testing.T, final *archivetest.Chain, directory string, height uint64) {
 	t.Helper()
-	// Otherwise Open would truncate the index itself.
-	require.NoError(t, os.WriteFile(filepath.Join(directory, verifiedName), nil, diskio.FileMode))
+	// Otherwise the migration would truncate the index itself.
+	manifest, _ := history.OpenManifest(directory, diskio.Disk{}, history.Manifest{})
+	require.NoError(t, manifest.Save())
 	store, err := Open(Options{Directory: directory, Genesis: final.Network.Genesis, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer store.Close()
@@ -170,7 +171,7 @@ func requireArchiveEndsAt(t *testing.T, final *archivetest.Chain, directory stri
 		if block.Number() <= height {
 			continue
 		}
-		certificates, err := store.certificates.Read(block.Number())
+		certificates, err := store.segments.ReadCertificates(block.Number())
 		require.NoError(t, err)
 		require.True(t, certificates.IsEmpty(), "block %d", block.Number())
 		for _, payment := range block.Payments() {
@@ -232,8 +233,7 @@ func TestRestoreTruncatesABackupOfAnEarlierRelease(t *testing.T) {
 	}{"index": {false, false, 20}, "pruned index": {true, false, 20}, "blocks after a corrupt one": {false, true, 17}} {
 		t.Run(name, func(t *testing.T) {
 			var stream bytes.Buffer
-			writer, err := backup.NewWriter(&stream, final.Network.Genesis.ComputeHash(), 15)
-			require.NoError(t, err)
+			writer := newEarlierBackupWriter(t, &stream, final, 15)
 			producer := startProducer(t, final, Options{RetentionBlocks: 5}).advance(15).takeSnapshot().advance(20)
 			copyDirectories := func(subdirectories ...string) {
 				for _, subdirectory := range subdirectories {
@@ -245,10 +245,7 @@ func TestRestoreTruncatesABackupOfAnEarlierRelease(t *testing.T) {
 						if subdirectory == datadir.BlocksName && scenario.isBlockCorrupt {
 							contents[bytes.Index(contents, final.Blocks[18].SealEntry().Encoded)+10]++
 						}
-						require.NoError(t, writer.AddFile(subdirectory+"/"+filepath.Base(path), int64(len(contents)), func(output io.Writer) error {
-							_, err := output.Write(contents)
-							return err
-						}))
+						writer.addFile(subdirectory+"/"+filepath.Base(path), contents)
 					}
 				}
 			}
@@ -260,8 +257,9 @@ func TestRestoreTruncatesABackupOfAnEarlierRelease(t *testing.T) {
 				archivetest.WaitUntil(t, func() bool { return producer.prunedIndex.GetCoverage().Covers(1, 128) })
 			}
 			producer.stop()
-			copyDirectories(datadir.IndexName, datadir.PrunedIndexName, datadir.CertificatesName)
-			require.NoError(t, writer.Finish())
+			downgradeArchive(t, final, producer.options.Directory)
+			copyDirectories(datadir.IndexName, datadir.PrunedIndexName, earlierCertificatesName)
+			writer.finish()
 
 			path := t.TempDir()
 			summary, err := backup.Restore(t.Context(), &stream, path, wire.Producer(0), final.Network.Genesis)
@@ -296,9 +294,7 @@ func TestBackupWaitsForTheRepairOfACorruptBlock(t *testing.T) {
 	path := t.TempDir()
 	_, err = backup.Restore(t.Context(), &stream, path, wire.Producer(0), final.Network.Genesis)
 	require.NoError(t, err)
-	verifier, err := chain.NewVerifier(final.Network.Genesis)
-	require.NoError(t, err)
-	blocks, err := history.OpenBlocks(filepath.Join(path, "archive", datadir.BlocksName), verifier, slog.New(slog.DiscardHandler))
+	blocks, err := history.InspectBlocks(filepath.Join(path, "archive", datadir.BlocksName), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	for number := uint64(1); number <= 30; number++ {
 		_, err := blocks.ReadBlock(number)

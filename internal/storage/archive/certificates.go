@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -38,7 +37,7 @@ func (s *Store) queueCertificates(certificates chain.BlockCertificates) {
 }
 
 func (s *Store) writeCertificates(ctx context.Context, written []chain.BlockCertificates) error {
-	if err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.certificates.Write(written) }); err != nil {
+	if err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.segments.WriteCertificates(written) }); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -63,7 +62,7 @@ func (s *Store) readCertificates(number uint64) (_ chain.BlockCertificates, isDu
 	s.mu.Lock()
 	queued := s.mu.certificates[number]
 	s.mu.Unlock()
-	stored, err := s.certificates.Read(number)
+	stored, err := s.segments.ReadCertificates(number)
 	held := queued.Merge(stored)
 	if err == nil && held.IsEmpty() && !s.blocks.GetCoverage().Covers(number, number) {
 		err = fmt.Errorf("block %d: %w", number, history.ErrMissing)
@@ -132,20 +131,4 @@ func (s *Store) AcceptCertificates(ctx context.Context, uploaded chain.BlockCert
 		}
 	}
 	return isDurable
-}
-
-// copyCertificates returns the certificates that the peers in reach have of a block that is being downloaded.
-// If a peer has not answered and no other certifies the whole block, copyProofs asks again.
-func (s *Store) copyCertificates(ctx context.Context, block *chain.Block) (certificates chain.BlockCertificates) {
-	if count := block.SealEntry().Count; count > 0 {
-		var err error
-		certificates, err = s.options.Remote.FetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
-		if err != nil && certificates.GetAttachedCount() < count {
-			s.recordFailedLookup(block.Number())
-		}
-	}
-	if attached := certificates.Attached; attached != nil && !slices.ContainsFunc(block.Entries, func(entry *chain.Entry) bool { return entry.Hash == attached.Prefix.Position.Hash }) {
-		certificates.Attached = nil
-	}
-	return certificates
 }

@@ -89,7 +89,7 @@ func TestUploadedCertificateReachesTwoDisks(t *testing.T) {
 			uploader := startUploader(t, newClient(cut.final, down, first.endpoint, startFilter(t, second, func(string) bool { return isSecondUp.Load() })))
 			uploader.PutCertificates(test.uploaded)
 			isStored := func(producer *testProducer) bool {
-				stored, err := producer.certificates.Read(1)
+				stored, err := producer.segments.ReadCertificates(1)
 				return err == nil && test.expected.Subtract(stored).IsEmpty()
 			}
 			archivetest.WaitUntil(t, func() bool { return isStored(first) })

@@ -109,7 +109,7 @@ func (s *Store) ReadFinalityCertificates(blocks history.Range) (held []chain.Fin
 	} else if blocks.Last > height {
 		blocks.Last = height
 	}
-	for offset, certificate := range s.finality.Read(blocks) {
+	for offset, certificate := range s.segments.ReadFinality(blocks) {
 		seal, err := s.readFinalSeal(blocks.First + uint64(offset))
 		if err != nil {
 			lastError = err

@@ -28,16 +28,12 @@ const (
 // those blocks when it is the only one left.
 //
 //  1. followHead stores a certificate as soon as a block is final. Without a finality vote, it asks the peers.
-//  2. sweep reads the certificates of all retained blocks, newest first, and fills the empty slots: blocks from before
-//     a restart, a restore or an upgrade, blocks that came without signatures, and slots that are corrupt.
+//  2. sweep reads the certificates of all retained blocks, newest first, and fills the gaps: blocks from before
+//     a restart, a restore or an upgrade, blocks that came without signatures, and proofs that are corrupt.
 //
 // Neither holds up the writer of blocks, and no failure stops the node.
 type finalityExchange struct {
 	store *Store
-	mutex sync.Mutex
-	// unsynced holds the certificates whose write failed. Their slots may exist only in the page cache.
-	// fillRange fetches no more until they are written, which bounds them.
-	unsynced []chain.FinalityCertificate
 }
 
 // exchangeSignatures returns when ctx ends.
@@ -83,11 +79,11 @@ func (e *finalityExchange) followHead(ctx context.Context) {
 func (e *finalityExchange) sweep(ctx context.Context) error {
 	s := e.store
 	floor := s.getRetentionFloor()
-	if err := s.finality.Prune(s.getProofFloor()); err != nil {
-		return err
-	}
 	for last := s.state.Height.Load(); last >= floor; {
 		blocks, startTime := getNewestRange(floor, last), time.Now()
+		if err := s.checkTailSpace(); err != nil {
+			return err
+		}
 		if _, err := e.fillRange(ctx, blocks); err != nil {
 			return err
 		}
@@ -125,10 +121,7 @@ func (e *finalityExchange) fillFromAllPeers(ctx context.Context, blocks history.
 // storeVoted stores the certificates of blocks that need no request. It returns those that stay incomplete, of the blocks that the producer holds.
 func (e *finalityExchange) storeVoted(blocks history.Range) (missing []chain.FinalityCertificate, _ error) {
 	s := e.store
-	if err := e.write(nil); err != nil {
-		return nil, err
-	}
-	stored := s.finality.Read(blocks)
+	stored := s.segments.ReadFinality(blocks)
 	if !slices.ContainsFunc(stored, archiveclient.IsIncomplete) {
 		return nil, nil
 	}
@@ -137,7 +130,7 @@ func (e *finalityExchange) storeVoted(blocks history.Range) (missing []chain.Fin
 	voted := slices.DeleteFunc(slices.Clone(held), func(certificate chain.FinalityCertificate) bool {
 		return !certificate.IsComplete() || stored[certificate.Block.Number-blocks.First].Block == certificate.Block
 	})
-	return slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete), e.write(voted)
+	return slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete), s.segments.WriteFinality(voted)
 }
 
 // storeSkipped is storeVoted for the blocks from first to last, as far back as votes are kept.
@@ -164,7 +157,7 @@ func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) 
 	if answerCount == 0 {
 		return fillPartial, lookupError
 	}
-	switch err := e.write(slices.DeleteFunc(missing, archiveclient.IsIncomplete)); {
+	switch err := s.segments.WriteFinality(slices.DeleteFunc(missing, archiveclient.IsIncomplete)); {
 	case err == nil && lookupError == nil:
 		return fillComplete, nil
 	case err == nil && answerCount == s.options.Remote.CountProducers():
@@ -172,16 +165,4 @@ func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) 
 	default:
 		return fillPartial, err
 	}
-}
-
-// write stores certificates, after it has written those of a failed call again.
-func (e *finalityExchange) write(certificates []chain.FinalityCertificate) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.unsynced = append(e.unsynced, certificates...)
-	if err := e.store.finality.Write(e.unsynced); err != nil {
-		return err
-	}
-	e.unsynced = nil
-	return nil
 }

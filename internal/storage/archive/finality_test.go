@@ -43,7 +43,7 @@ func requireFinality(t *testing.T, c *archivetest.Chain, reader archiveapi.Reade
 
 func (p *testProducer) waitForFinalityCertificates(last uint64) {
 	archivetest.WaitUntil(p.t, func() bool {
-		return !slices.ContainsFunc(p.finality.Read(history.Range{First: 1, Last: last}), archiveclient.IsIncomplete)
+		return !slices.ContainsFunc(p.segments.ReadFinality(history.Range{First: 1, Last: last}), archiveclient.IsIncomplete)
 	})
 }
 
@@ -77,7 +77,6 @@ func TestLastProducerProvesOldAndNewBlocks(t *testing.T) {
 	built, directory := archivetest.NewChain(t, height), t.TempDir()
 	// These blocks are stored without a signature, as by a release that had none.
 	startProducer(t, built, Options{Directory: directory}).advance(oldHeight).stop()
-	require.NoError(t, os.RemoveAll(filepath.Join(directory, datadir.FinalityName)))
 	peer := startSigner(t, built, 1, Options{}).advance(height)
 	start := func() *testProducer {
 		return startSigner(t, built, 0, Options{Directory: directory, Remote: newClient(built, peer.endpoint)})
@@ -86,7 +85,7 @@ func TestLastProducerProvesOldAndNewBlocks(t *testing.T) {
 	survivor.waitForFinalityCertificates(height)
 	survivor.stop()
 
-	archivetest.CorruptFile(t, directory, datadir.FinalityName, "*")
+	archivetest.CorruptFile(t, directory, history.TailName)
 	survivor = start()
 	survivor.waitForFinalityCertificates(height)
 	survivor.stop()
@@ -109,7 +108,7 @@ func TestRestoredProducerProvesBlocksThatNoPeerCanSign(t *testing.T) {
 	// As if the chain had grown during the backup, also into the next file.
 	distant := summarizeBlock(built, 6)
 	distant.Number = 5000
-	require.NoError(t, producer.finality.Write([]chain.FinalityCertificate{built.Network.SignFinality(summarizeBlock(built, 6), 0, 1), built.Network.SignFinality(distant, 0, 1)}))
+	require.NoError(t, producer.segments.WriteFinality([]chain.FinalityCertificate{built.Network.SignFinality(summarizeBlock(built, 6), 0, 1), built.Network.SignFinality(distant, 0, 1)}))
 	var stream bytes.Buffer
 	require.NoError(t, producer.WriteBackup(t.Context(), &stream, producer, BackupOptions{}))
 
@@ -120,7 +119,7 @@ func TestRestoredProducerProvesBlocksThatNoPeerCanSign(t *testing.T) {
 	for number := uint64(1); number <= 5; number++ {
 		requireFinality(t, built, restored, number, 0, 1)
 	}
-	require.False(t, slices.ContainsFunc(restored.finality.Read(history.Range{First: 6, Last: distant.Number}), chain.FinalityCertificate.IsComplete))
+	require.False(t, slices.ContainsFunc(restored.segments.ReadFinality(history.Range{First: 6, Last: distant.Number}), chain.FinalityCertificate.IsComplete))
 }
 
 func TestFinalityRequestForABadRangeIsRefused(t *testing.T) {

@@ -6,9 +6,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
-// deletedFloorName is the file that holds Store.deletedFloor. The other files cannot tell a pruned block from a lost one.
-const deletedFloorName = "floor"
-
 // getRetentionFloor returns the oldest block after the genesis that may be served.
 func (s *Store) getRetentionFloor() uint64 {
 	if height, retention := s.state.Height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
@@ -58,13 +55,11 @@ func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.
 // than the current one. Such a block is not stored, and is below the recorded floor or in the pruned index.
 func (s *Store) findDeletedFloor() uint64 {
 	stored, deleted := s.blocks.GetCoverage(), s.prunedIndex.GetCoverage()
-	switch floor, err := history.ReadFloor(s.getPath(deletedFloorName)); {
-	case err != nil:
-		s.options.Logger.Error("the floor of the pruned blocks is unreadable; it will be written again", "error", err)
+	switch floor := s.manifest.Get().Floor; {
 	case floor > 0:
-		s.recordedFloor, deleted = floor, deleted.Merge(history.Coverage{{Last: floor - 1}})
+		deleted = deleted.Merge(history.Coverage{{Last: floor - 1}})
 	case len(stored) > 0:
-		// A backup and the disk of an earlier release have no such file. An index file that also covers retained blocks
+		// A backup and the disk of an earlier release have no floor. An index file that also covers retained blocks
 		// stays in the main index, and is then the only trace of the pruned ones.
 		deleted = deleted.Merge(s.index.GetCoverage().Intersect(history.Coverage{{Last: stored[0].First - 1}}))
 	}
@@ -76,18 +71,15 @@ func findFloorAfterGaps(stored, expired history.Coverage) uint64 {
 	return expired.Subtract(stored).GetHeight() + 1
 }
 
-// recordDeletedFloor updates deletedFloor and its file. The floor rises when expired blocks are deleted, and falls when they are
+// recordDeletedFloor updates deletedFloor and the manifest. The floor rises when expired blocks are deleted, and falls when they are
 // fetched again. It follows the deletion, which a full disk needs first. One goroutine calls it at a time.
 func (s *Store) recordDeletedFloor() error {
 	// The pruned index may have a surplus above the height, and a block that does not exist yet has not expired.
 	last := min(max(s.deletedFloor.Load(), s.getRetentionFloor(), s.getPeerFloor())-1, s.state.Height.Load())
 	floor := findFloorAfterGaps(s.blocks.GetCoverage(), history.Coverage{{Last: last}})
-	if s.deletedFloor.Store(floor); floor == s.recordedFloor {
-		return nil
+	s.deletedFloor.Store(floor)
+	if floor == s.manifest.Get().Floor {
+		return s.manifest.Save()
 	}
-	if err := history.WriteFloor(s.getPath(deletedFloorName), floor); err != nil {
-		return err
-	}
-	s.recordedFloor = floor
-	return nil
+	return s.manifest.Update(func(manifest *history.Manifest) { manifest.Floor = floor })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
@@ -86,8 +87,8 @@ func (p *testProducer) restartWithoutOldestBlockFile() *testProducer {
 
 func (p *testProducer) waitForRecordedFloor(expected uint64) {
 	archivetest.WaitUntil(p.t, func() bool {
-		floor, err := history.ReadFloor(p.getPath(deletedFloorName))
-		return err == nil && floor == expected
+		stored, err := history.OpenManifest(p.options.Directory, diskio.Disk{}, history.Manifest{})
+		return err == nil && stored.Get().Floor == expected
 	})
 }
 
@@ -107,7 +108,7 @@ func TestBlockFileThatAnEarlierReleaseLostIsNotPruned(t *testing.T) {
 	final := archivetest.NewChain(t, 140)
 	producer := startWithOneIndexFile(t, final).restartWithoutOldestBlockFile()
 	producer.stop()
-	require.NoError(t, os.RemoveAll(producer.getPath(deletedFloorName)))
+	require.NoError(t, os.RemoveAll(producer.getPath(history.ManifestName)))
 	producer = startProducer(t, final, producer.options)
 	knownbug.ExpectFailure(t, "loss-21", func() error {
 		if _, err := producer.FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 140); errors.Is(err, chainview.ErrPruned) {
@@ -123,7 +124,7 @@ func TestBackupIsRefusedWithoutTheOldestBlockFile(t *testing.T) {
 	producer := startWithOneIndexFile(t, final).restartWithoutOldestBlockFile()
 	producer.stop()
 	// As on the disk of an earlier release.
-	require.NoError(t, os.RemoveAll(producer.getPath(deletedFloorName)))
+	require.NoError(t, os.RemoveAll(producer.getPath(history.ManifestName)))
 	producer.options.Remote = newClient(final, serveNothing(t))
 	producer = startProducer(t, final, producer.options)
 	requireRefusal(t, producer.Store, producer, BackupOptions{}, "20 retained blocks are corrupt or missing, first the blocks 1 to 20, and not copied")
@@ -143,7 +144,7 @@ func TestFloorOutlastsTheRetentionWithoutAPrunedIndex(t *testing.T) {
 	for _, hasFloorFile := range []bool{true, false} {
 		producer.stop()
 		if !hasFloorFile {
-			require.NoError(t, os.Remove(producer.getPath(deletedFloorName)))
+			require.NoError(t, os.Remove(producer.getPath(history.ManifestName)))
 		}
 		restart(0, nil)
 		producer.waitUntilComplete()

@@ -141,7 +141,7 @@ func (s *Store) FindLocalPayment(hash common.Hash, through uint64) (*archiveapi.
 			err = cmp.Or(s.checkPrunedMatch(hash, slot), err)
 		} else if locations, err := s.blocks.ReadPayments([]chain.Slot{slot}); err != nil {
 			return nil, err
-		} else if locations[0].Payment.Hash == hash {
+		} else if locations[0].Payment.IsNamedBy(hash) {
 			return &locations[0], nil
 		}
 	}

@@ -7,21 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 const (
-	// backfillBytesPerSecond paces the download of missing blocks.
-	backfillBytesPerSecond = 32 << 20
-	// maxBackfillBlocks are fetched at once while their size stays under maxBackfillBytes.
-	maxBackfillBlocks = 8
-	maxBackfillBytes  = 4 << 20
 	// unavailableCheckPeriod is the time between two checks whether a peer offers an unavailable block again.
 	unavailableCheckPeriod = 500 * time.Millisecond
 )
@@ -53,7 +44,7 @@ func (s *Store) reindex(ctx context.Context) error {
 	return nil
 }
 
-// backfill downloads the retained blocks that are not stored, oldest first, with their certificates.
+// backfill downloads the retained blocks that are not stored, oldest first, with their proofs.
 // A gap that no peer can fill does not hold up the later ones.
 func (s *Store) backfill(ctx context.Context) error {
 	if s.options.Remote == nil {
@@ -92,8 +83,7 @@ func (s *Store) backfill(ctx context.Context) error {
 		} else if isPartial {
 			gap.Last = unoffered.First - 1
 		}
-		writer := s.blocks.NewWriter()
-		err := errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx))
+		err := s.fillGap(ctx, gap)
 		if errors.Is(err, chainview.ErrPruned) {
 			if err = s.markUnavailable(ctx, gap); err == nil {
 				continue
@@ -112,8 +102,7 @@ func (s *Store) copyOfferedBlocks(ctx context.Context, served history.Range) {
 		if !hasGap {
 			return
 		}
-		writer := s.blocks.NewWriter()
-		if errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx)) == nil {
+		if s.fillGap(ctx, gap) == nil {
 			served.First, skippedCount = gap.Last+1, 1
 		} else if rest, isLeft := s.getSettledCoverage().FindGap(gap.First, gap.Last); isLeft {
 			served.First, skippedCount = rest.First+skippedCount, 2*skippedCount
@@ -165,54 +154,4 @@ func (s *Store) markUnavailable(ctx context.Context, gap history.Range) error {
 	s.options.Logger.Warn("no peer retains the missing blocks; they count as pruned", "first", pruned[0].First, "last", pruned.GetHeight())
 	s.unavailable.Store(new(s.unavailable.Load().Merge(pruned)))
 	return nil
-}
-
-func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap history.Range) error {
-	for count := uint64(1); gap.First <= gap.Last; {
-		blocks, certificates, err := s.fetchBlocks(ctx, gap.First, min(count, gap.Last-gap.First+1))
-		if err != nil {
-			return err
-		}
-		if err := s.writeCertificates(ctx, certificates); err != nil {
-			return err
-		}
-		if err := s.storeBlocks(ctx, writer, blocks); err != nil {
-			return err
-		}
-		s.state.Progress.Notify()
-		// A sweep repeats a write that fails, and reports it.
-		_, _ = s.exchange.storeVoted(history.Range{First: gap.First, Last: blocks[len(blocks)-1].Number()})
-		if err := s.index.Flush(ctx); err != nil {
-			return err
-		}
-		byteCount := 0
-		for _, block := range blocks {
-			for _, entry := range block.Entries {
-				byteCount += len(entry.Encoded)
-			}
-		}
-		gap.First += uint64(len(blocks))
-		count = uint64(max(1, min(maxBackfillBlocks, maxBackfillBytes*len(blocks)/byteCount)))
-		if err := ctxtime.Sleep(ctx, time.Duration(byteCount)*time.Second/backfillBytesPerSecond); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// fetchBlocks downloads count blocks, and those of their certificates that a peer in reach has.
-func (s *Store) fetchBlocks(ctx context.Context, first, count uint64) ([]*chain.Block, []chain.BlockCertificates, error) {
-	blocks, certificates := make([]*chain.Block, count), make([]chain.BlockCertificates, count)
-	var group errgroup.Group
-	for offset := range count {
-		group.Go(func() (err error) {
-			blocks[offset], err = s.options.Remote.FetchBlock(ctx, first+offset)
-			if err == nil {
-				certificates[offset] = s.copyCertificates(ctx, blocks[offset])
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	return blocks, slices.DeleteFunc(certificates, chain.BlockCertificates.IsEmpty), err
 }

@@ -20,9 +20,6 @@ import (
 
 // prune applies the retention.
 func (s *Store) prune(ctx context.Context) error {
-	if err := s.removeForeignIndex(ctx); err != nil {
-		return err
-	}
 	return errors.Join(s.pruneFiles(ctx), s.recordDeletedFloor())
 }
 
@@ -40,12 +37,11 @@ func (s *Store) getCompactor() history.Compactor {
 func (s *Store) CountLookupPages() int { return s.getCompactor().CountSearchedPages() }
 
 func (s *Store) mergeIndexFiles(ctx context.Context, lane history.MergeLane) error {
-	for !s.surplusRepair.isPending.Load() || s.surplusRepair.isIndexCompared.Load() {
+	for {
 		if isMoreDue, err := s.getCompactor().Compact(ctx, lane, s.getDeletionFloor()); err != nil || !isMoreDue {
 			return err
 		}
 	}
-	return nil
 }
 
 func (s *Store) pruneFiles(ctx context.Context) error {
@@ -61,7 +57,7 @@ func (s *Store) pruneFiles(ctx context.Context) error {
 			deletionFloor = min(deletionFloor, gap.First)
 		}
 	}
-	return errors.Join(err, s.pruneUnheldBlocks(deletionFloor), s.certificates.Prune(s.getProofFloor()))
+	return errors.Join(err, s.pruneUnheldBlocks(deletionFloor), s.segments.PruneTail(s.getProofFloor()))
 }
 
 // lookUpIndexes returns the slots of key in both indexes, the coverage of the main index, and the blocks for which

@@ -41,7 +41,7 @@ func TestRetentionDeletesNothingThatABackupStillNeeds(t *testing.T) {
 	t.Parallel()
 	producer, stream, err := backUpDuringPruning(t, BackupOptions{})
 	require.NoError(t, err)
-	require.Contains(t, stream, "blocks/000000000001-000000000020.blocks")
+	require.Contains(t, stream, "blocks/000000000001-000000000020.segment")
 	require.NoError(t, producer.pruneFiles(t.Context()))
 	require.Equal(t, history.Coverage{{First: 21, Last: 61}}, producer.blocks.GetCoverage())
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
@@ -33,14 +31,15 @@ type RecoveredChain struct {
 // ImportRecovered makes the archive of a stopped producer reach the last block of recovered without its peers. The
 // archive must hold no block of another chain. The producer copies the earlier history after its start.
 func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) error {
-	if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
-		return err
-	}
-	// A block counts as pruned only once every peer says so. Without this, two empty disks would wait for each other.
-	if s.IsEmpty() {
-		if err := history.WriteFloor(s.getPath(deletedFloorName), recovered.OldestBlock); err != nil {
-			return err
+	err := s.manifest.Update(func(manifest *history.Manifest) {
+		manifest.LacksProofs = true
+		// A block counts as pruned only once every peer says so. Without this, two empty disks would wait for each other.
+		if s.IsEmpty() {
+			manifest.Floor = recovered.OldestBlock
 		}
+	})
+	if err != nil {
+		return err
 	}
 	if height := recovered.SnapshotHeight; height > 0 && height >= s.state.GetSnapshotHeight() {
 		// This also replaces a corrupt file of the same height.
@@ -50,7 +49,7 @@ func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) e
 	}
 	writer := s.blocks.NewBulkWriter()
 	defer writer.Close()
-	err := recovered.VisitBlocks(func(block *chain.Block) error {
+	err = recovered.VisitBlocks(func(block *chain.Block) error {
 		if _, err := s.blocks.ReadEncodedBlock(block.Number()); err == nil {
 			return ctx.Err()
 		}
@@ -62,7 +61,9 @@ func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) e
 	if err := writer.Finish(ctx); err != nil {
 		return err
 	}
-	return errors.Join(s.certificates.Write(recovered.Certificates), s.finality.Write(recovered.FinalityCertificates))
+	return errors.Join(
+		s.segments.WriteCertificates(recovered.Certificates), s.segments.WriteFinality(recovered.FinalityCertificates),
+	)
 }
 
 // InspectNewestSeal returns the newest readable seal of the archive in directory, or the zero position. It changes

@@ -4,21 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 const (
-	// incompleteName is an empty file that exists until the disk has the proofs of the blocks that preceded its replacement or were downloaded without them.
-	incompleteName = "incomplete"
 	// maxCaughtUpLagBlocks is the lag behind a peer's archive at which a producer receives new certificates by itself.
 	maxCaughtUpLagBlocks = 2
 	maxProofCopyBlocks   = min(maxComparedBlocks, archiveapi.MaxFinalityBlocks)
@@ -36,9 +30,13 @@ type proofCopy struct {
 	firstFailedBlock uint64
 }
 
+func (s *Store) setLacksProofs(lacksProofs bool) error {
+	return s.manifest.Update(func(manifest *history.Manifest) { manifest.LacksProofs = lacksProofs })
+}
+
 func (s *Store) markIncomplete() {
-	if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
-		s.options.Logger.Error("the history is not marked as incomplete; a restart will forget that it is", "error", err)
+	if err := s.setLacksProofs(true); err != nil {
+		s.options.Logger.Error("the history is not marked as incomplete yet; a restart may forget that it is", "error", err)
 	}
 }
 
@@ -60,8 +58,7 @@ func (s *Store) beginProofCopy(isReplaced bool) {
 	if isReplaced {
 		s.markIncomplete()
 	}
-	_, err := os.Stat(s.getPath(incompleteName))
-	s.proofCopy.isPending.Store(s.options.Remote != nil && (isReplaced || err == nil))
+	s.proofCopy.isPending.Store(s.options.Remote != nil && s.manifest.Get().LacksProofs)
 }
 
 // recordUnofferedBlocks sets unoffered from the inventories of the peers that answered, which together offer offered.
@@ -126,7 +123,7 @@ func (s *Store) copyProofs(ctx context.Context) error {
 	if progress.firstFailedBlock > 0 {
 		return nil
 	}
-	if err := os.Remove(s.getPath(incompleteName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.setLacksProofs(false); err != nil {
 		return err
 	}
 	progress.isPending.Store(false)
@@ -136,7 +133,7 @@ func (s *Store) copyProofs(ctx context.Context) error {
 }
 
 func (s *Store) copyProofsThrough(ctx context.Context, target uint64) error {
-	progress, pace := &s.proofCopy, diskio.NewPacer(backfillBytesPerSecond, sweepDutyCycle)
+	progress, pace := &s.proofCopy, s.load.NewScrubPacer(sweepDutyCycle)
 	for {
 		first := max(progress.copiedHeight.Load()+1, s.getBackfillFloor())
 		if first > target {

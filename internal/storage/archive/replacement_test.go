@@ -1,7 +1,11 @@
 package archive
 
 import (
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -10,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
@@ -32,15 +35,14 @@ func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
 		t.Run(withheld, func(t *testing.T) {
 			t.Parallel()
 			var isReleased atomic.Bool
-			filtered := startFilter(t, peer, func(method string) bool { return method != withheld || isReleased.Load() })
+			filtered := startWithoutProofsInSegments(t, final, startFilter(t, peer, func(method string) bool {
+				return method != withheld || isReleased.Load()
+			}))
 			options := Options{Directory: t.TempDir(), RetentionBlocks: 10, Remote: newClient(final, filtered, other), Signer: final.Network.Producers[0]}
 			var producer *testProducer
 			// The second start must remember that the disk was replaced.
 			for _, isReplaced := range []bool{true, false} {
-				started := restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced})
-				// The signatures that come with the blocks are lost, as in a crash before their write.
-				options.Remote.SetFinalityHandler(func(chain.FinalityCertificate) {})
-				started.run()
+				started := restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced}).run()
 				archivetest.WaitUntil(t, func() bool { return started.blocks.GetCoverage().Covers(21, 30) })
 				require.Never(t, func() bool { return started.CountMissingBlocks() == 0 }, 500*time.Millisecond, 5*time.Millisecond)
 				if producer = started; isReplaced {
@@ -51,8 +53,8 @@ func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
 			producer.waitForHistory()
 			producer = producer.restart(nil)
 			producer.waitUntilComplete()
-			require.NoFileExists(t, producer.getPath(incompleteName))
-			require.False(t, slices.ContainsFunc(producer.finality.Read(history.Range{First: 21, Last: 30}), archiveclient.IsIncomplete))
+			require.False(t, producer.manifest.Get().LacksProofs)
+			require.False(t, slices.ContainsFunc(producer.segments.ReadFinality(history.Range{First: 21, Last: 30}), archiveclient.IsIncomplete))
 			final.CheckReader(t, producer, 21, 30)
 			checkPrunedAnswers(t, final, producer, 21, 30)
 		})
@@ -63,9 +65,10 @@ func TestCertificatesThatABackfillMissedAreCopiedLater(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 600)
 	var isReleased atomic.Bool
-	peer := startFilter(t, startProducer(t, final, Options{}).advance(600), func(method string) bool {
+	holder := startProducer(t, final, Options{}).advance(600)
+	peer := startWithoutProofsInSegments(t, final, startFilter(t, holder, func(method string) bool {
 		return method != archiveapi.CertificatesMethod || isReleased.Load()
-	})
+	}))
 	producer := startProducer(t, final, Options{Remote: newClient(final, peer)})
 	producer.waitUntilComplete()
 	require.NotZero(t, producer.CountMissingBlocks())
@@ -116,7 +119,7 @@ func TestDeletedDirectoriesAreCreatedAgain(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 30)
 	peer := startSigner(t, final, 1, Options{}).advance(30)
-	for _, name := range []string{datadir.BlocksName, datadir.CertificatesName, datadir.FinalityName, datadir.IndexName, datadir.PrunedIndexName, datadir.SnapshotsName} {
+	for _, name := range []string{datadir.BlocksName, datadir.IndexName, datadir.PrunedIndexName, datadir.SnapshotsName} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			producer := startSigner(t, final, 0, Options{Remote: newClient(final, peer.endpoint), scrubPause: time.Millisecond}).advance(20).takeSnapshot()
@@ -127,4 +130,19 @@ func TestDeletedDirectoriesAreCreatedAgain(t *testing.T) {
 			final.CheckReader(t, producer, 0, 30)
 		})
 	}
+}
+
+// startWithoutProofsInSegments returns an endpoint that answers as peer, but whose segments have no proofs.
+func startWithoutProofsInSegments(t *testing.T, final *archivetest.Chain, peer archiveapi.Endpoint) archiveapi.Endpoint {
+	uncertified := *final
+	uncertified.Certificates = nil
+	source := startProducer(t, &uncertified, Options{}).advance(uint64(len(final.Blocks) - 1))
+	return archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		selected := peer
+		if path.Base(request.URL.Path) == archiveapi.SegmentMethod {
+			selected = source.endpoint
+		}
+		target, _ := url.Parse(selected.BaseURL)
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	})
 }

@@ -76,7 +76,7 @@ func (s *Store) CountCertificates(first, last uint64) (*[]archiveapi.Certificate
 }
 
 // copyBetterCertificates downloads the certificates of each retained block of which a peer in reach has more.
-// A slot that is lost or zeroed looks like that of a block without a certificate, so only this comparison finds it.
+// A certificate that is lost looks like none, so only this comparison finds it.
 func (s *Store) copyBetterCertificates(ctx context.Context, pace diskio.Pacer) error {
 	if s.options.Remote == nil {
 		return nil
@@ -94,6 +94,9 @@ func (s *Store) copyBetterCertificates(ctx context.Context, pace diskio.Pacer) e
 // copyCertificateRange is copyBetterCertificates for at most maxComparedBlocks blocks. If needsAllPeers is set,
 // it fails unless the producer then has all that any peer has. Otherwise the next scrub asks again.
 func (s *Store) copyCertificateRange(ctx context.Context, blocks history.Range, pace diskio.Pacer, needsAllPeers bool) error {
+	if err := s.checkTailSpace(); err != nil {
+		return err
+	}
 	start := time.Now()
 	own, err := s.CountCertificates(blocks.First, blocks.Last)
 	if err != nil {

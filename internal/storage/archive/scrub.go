@@ -2,8 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
-	"io"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -13,14 +11,11 @@ import (
 )
 
 const (
-	// A scrub reads at most scrubBytesPerSecond, and keeps the disk busy for at most scrubDutyCycle of the time.
-	scrubBytesPerSecond = 32 << 20
-	scrubDutyCycle      = 0.25
+	// A scrub keeps the disk busy for at most scrubDutyCycle of the time.
+	scrubDutyCycle = 0.25
 	// defaultScrubPause is the pause between two scrubs.
 	defaultScrubPause = 15 * time.Second
 	scrubProgressName = "scrub.json"
-	// rewriteBytesPerSecond paces the rewrite of a damaged block file.
-	rewriteBytesPerSecond = 32 << 20
 )
 
 // GetScrubStatus does not block.
@@ -45,14 +40,14 @@ func (s *Store) scrubAfterPause(ctx context.Context, source archiveapi.SnapshotS
 
 // listScrubChecks returns a check for every kind of file. The repair is that of data which was never there:
 //
-//   - backfill downloads a block, and then rewriteBlockFiles replaces the damaged file;
+//   - backfill downloads a block, and then sealFiles replaces the damaged file;
 //   - reindex rebuilds the index from the blocks, and copyPrunedIndex downloads that of pruned blocks;
 //   - copyBetterCertificates downloads certificates, and finalityExchange collects finality signatures;
 //   - a new snapshot is saved from source.
 func (s *Store) listScrubChecks(source archiveapi.SnapshotSource) []scrub.Check {
 	return []scrub.Check{
 		omitCount(s.blocks.Scrub), omitCount(s.index.Scrub), omitCount(s.prunedIndex.Scrub),
-		scrub.NewIndivisibleCheck(s.scrubCertificates), scrub.NewIndivisibleCheck(s.scrubVoids),
+		scrub.NewIndivisibleCheck(s.scrubTail), scrub.NewIndivisibleCheck(s.scrubManifest),
 		scrub.NewIndivisibleCheck(func(ctx context.Context, pace diskio.Pacer) (int, error) {
 			return s.state.ScrubSnapshots(ctx, source, pace)
 		}),
@@ -62,28 +57,20 @@ func (s *Store) listScrubChecks(source archiveapi.SnapshotSource) []scrub.Check 
 	}
 }
 
-func (s *Store) scrubCertificates(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {
-	certificateCount, certificateErr := s.certificates.Scrub(ctx, pace, s.options.Logger)
-	finalityCount, finalityErr := s.finality.Scrub(ctx, pace, s.options.Logger)
-	return certificateCount + finalityCount, errors.Join(certificateErr, finalityErr)
+func (s *Store) scrubTail(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {
+	isDamaged, err := s.tail.Scrub(ctx, pace)
+	return s.countRewrittenFile(history.TailName, isDamaged), err
 }
 
-func (s *Store) scrubVoids(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {
-	path := s.getPath(copiedVoidsName)
-	if isCorrupt, err := history.IsCheckedFileCorrupt(ctx, path, pace); !isCorrupt {
-		return 0, err
-	}
-	s.options.Logger.Error("copied void marks are corrupt; writing them again", "path", path)
-	return 1, s.copiedVoids.Load().WriteFile(path)
+func (s *Store) scrubManifest(ctx context.Context, _ diskio.Pacer) (damagedCount int, _ error) {
+	isDamaged, err := s.manifest.Scrub(ctx)
+	return s.countRewrittenFile(history.ManifestName, isDamaged), err
 }
 
-// rewriteBlockFiles replaces the damaged block files whose blocks are all readable again.
-func (s *Store) rewriteBlockFiles(ctx context.Context) error {
-	if !s.rewriteMutex.TryLock() {
-		return nil
+func (s *Store) countRewrittenFile(name string, isDamaged bool) (damagedCount int) {
+	if !isDamaged {
+		return 0
 	}
-	defer s.rewriteMutex.Unlock()
-	return s.blocks.RewriteDamagedFiles(ctx, func(file io.Writer) io.Writer {
-		return diskio.LimitWriter(ctx, file, diskio.NewByteLimiter(rewriteBytesPerSecond))
-	})
+	s.options.Logger.Error("a file is corrupt; writing it again", "path", s.getPath(name))
+	return 1
 }

@@ -23,6 +23,14 @@ func (p *testProducer) findFile(subdirectory, pattern string) string {
 	return paths[len(paths)-1]
 }
 
+// waitUntilSealed waits until every finished block file is a segment.
+func (p *testProducer) waitUntilSealed() {
+	archivetest.WaitUntil(p.t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(p.getPath(datadir.BlocksName), "*.blocks"))
+		return len(paths) == 0
+	})
+}
+
 func getFileSize(t *testing.T, path string) int64 {
 	info, err := os.Stat(path)
 	require.NoError(t, err)
@@ -46,13 +54,14 @@ func TestScrubRestoresEveryByteWithoutARead(t *testing.T) {
 		"truncated": func(t *testing.T, path string) { require.NoError(t, os.Truncate(path, getFileSize(t, path)/2)) },
 		"deleted":   func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) },
 	} {
-		for subdirectory, pattern := range map[string]string{datadir.BlocksName: "*.blocks", datadir.IndexName: "*.index", datadir.CertificatesName: "*.certificates", datadir.SnapshotsName: "*.snapshot"} {
+		for subdirectory, pattern := range map[string]string{datadir.BlocksName: "*.segment", datadir.IndexName: "*.index", datadir.SnapshotsName: "*.snapshot"} {
 			t.Run(damageName+" "+subdirectory, func(t *testing.T) {
 				t.Parallel()
-				producer := startProducer(t, final, Options{scrubPause: time.Millisecond}).advance(140).takeSnapshot()
+				producer := startProducer(t, final, Options{scrubPause: time.Millisecond, sealDelay: time.Millisecond}).advance(140).takeSnapshot()
 				archivetest.WaitUntil(t, func() bool { return len(producer.index.GetDurableCoverage()) > 0 })
 				producer = producer.restart(newClient(final, peer.endpoint))
 				producer.waitUntilComplete()
+				producer.waitUntilSealed()
 				path := producer.findFile(subdirectory, pattern)
 				expected, err := os.ReadFile(path)
 				require.NoError(t, err)
@@ -70,8 +79,9 @@ func TestScrubRestoresEveryByteWithoutARead(t *testing.T) {
 func TestScrubRepairsTheActiveBlockFile(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 30)
-	peer := startProducer(t, final, Options{}).advance(20).restart(nil).advance(30)
-	peerPath := peer.findFile(datadir.BlocksName, "*.blocks")
+	peer := startProducer(t, final, Options{sealDelay: time.Millisecond}).advance(20).restart(nil).advance(30)
+	peer.waitUntilSealed()
+	peerPath := peer.findFile(datadir.BlocksName, "*.segment")
 	expected, err := os.ReadFile(peerPath)
 	require.NoError(t, err)
 	for name, damage := range map[string]func(*testing.T, string){
@@ -125,8 +135,11 @@ func TestScrubRunsAlthoughEveryProcessEndsBeforeItsPause(t *testing.T) {
 	const scrubPause = time.Second
 	final := archivetest.NewChain(t, 30)
 	producer := startProducer(t, final, Options{scrubPause: scrubPause}).advance(30)
-	// A start reads no certificate.
-	archivetest.CorruptFile(t, producer.getPath(datadir.CertificatesName), "*.certificates")
+	// A start reads no block before its snapshot.
+	producer = producer.takeSnapshot().restart(nil)
+	producer.waitUntilComplete()
+	require.NoError(t, producer.index.FlushAll(t.Context()))
+	archivetest.CorruptFile(t, producer.getPath(datadir.BlocksName), "*")
 	for deadline := time.Now().Add(time.Minute); ; producer = producer.restart(nil) {
 		time.Sleep(scrubPause / 4)
 		if producer.stop(); producer.GetScrubStatus().CorruptFileCount > 0 {
@@ -158,4 +171,18 @@ func TestIndexFileThatAStartDropsIsCounted(t *testing.T) {
 	producer.stop()
 	require.NoError(t, os.Truncate(producer.findFile(datadir.IndexName, "*.index"), 1))
 	require.EqualValues(t, 1, producer.restart(nil).GetScrubStatus().CorruptFileCount)
+}
+
+func TestScrubWritesALostManifestAndTailAgain(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	producer := startProducer(t, final, Options{scrubPause: time.Millisecond}).advance(30)
+	producer.waitForRecordedFloor(1)
+	archivetest.CorruptFile(t, producer.getPath(history.ManifestName))
+	require.NoError(t, os.Remove(producer.getPath(history.TailName)))
+	archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().CorruptFileCount == 2 })
+	producer.waitForRecordedFloor(1)
+	producer = producer.restart(nil)
+	producer.waitUntilComplete()
+	final.CheckReader(t, producer, 0, 30)
 }

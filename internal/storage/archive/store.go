@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -38,7 +39,9 @@ const maxCommitBlocks = 16
 // Options configures a Store.
 type Options struct {
 	Directory string
-	Genesis   *chain.Genesis
+	// EntriesDirectory is described at migration.Options.
+	EntriesDirectory string
+	Genesis          *chain.Genesis
 	// GenesisAccountsFile is the path of the ledger snapshot at block 0.
 	GenesisAccountsFile string
 	// RetentionBlocks is the number of newest blocks that stay readable. 0 keeps all.
@@ -59,8 +62,10 @@ type Options struct {
 
 	// minSnapshotCost and minFastForwardCost replace their defaults in tests.
 	minSnapshotCost, minFastForwardCost int64
-	// scrubPause and inventoryPeriod replace their defaults in tests.
-	scrubPause, inventoryPeriod time.Duration
+	// scrubPause, inventoryPeriod and sealDelay replace their defaults in tests.
+	scrubPause, inventoryPeriod, sealDelay time.Duration
+	// disk is the zero value, except in the simulation.
+	disk diskio.Disk
 }
 
 // Store is a producer's archive. It is safe for concurrent use.
@@ -70,14 +75,13 @@ type Store struct {
 	state        *statefiles.Files
 	blocks       *history.Blocks
 	genesisSeal  *chain.Entry
-	certificates *history.Certificates
-	finality     *history.FinalityFiles
+	segments     *history.Segments
+	tail         *history.Tail
+	manifest     *history.ManifestFile
 	index        *history.Index
 	prunedIndex  history.PrunedIndex
 	load         *history.Load
 	scrubber     *scrub.Scrubber
-	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
-	rewriteMutex sync.RWMutex
 	pruningHolds pruningHolds
 	// uploader is nil without Options.Remote.
 	uploader      *certupload.Uploader
@@ -96,18 +100,13 @@ type Store struct {
 	deletedFloor atomic.Uint64
 	// initialDeletedFloor is the value of deletedFloor at Open.
 	initialDeletedFloor uint64
-	// recordedFloor is the value of deletedFloor that is on disk, or 0.
-	recordedFloor uint64
 	// lostIndex holds the pruned blocks whose index every peer lacked at the last attempt to copy it.
 	lostIndex atomic.Pointer[history.Coverage]
 	// isPeerRetentionLonger is set if a peer retained more blocks than this producer when it last answered.
 	isPeerRetentionLonger atomic.Bool
 	proofCopy             proofCopy
 	storedEntries         StoredEntries
-	surplusRepair         surplusRepair
 	exchange              finalityExchange
-	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
-	copiedVoids atomic.Pointer[history.VoidSet]
 	// queued is notified when mu changes.
 	queued broadcast.Signal
 	// newestFinal is the newest block that the producer knows to be final, whether or not it is stored.
@@ -132,6 +131,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.scrubPause = cmp.Or(options.scrubPause, defaultScrubPause)
 	options.inventoryPeriod = cmp.Or(options.inventoryPeriod, defaultInventoryPeriod)
+	options.sealDelay = cmp.Or(options.sealDelay, defaultSealDelay)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), load: history.NewLoad()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
@@ -159,37 +159,60 @@ func Open(options Options) (*Store, error) {
 	}
 	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
 	store.newestFinal.Store(new(store.findNewestStored()))
-	store.truncateSurplusIndex()
 	store.initialDeletedFloor = store.findDeletedFloor()
 	store.deletedFloor.Store(store.initialDeletedFloor)
-	store.loadCopiedVoids()
 	return store, nil
 }
 
-func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error) {
-	if err := migration.MigrateArchive(options.Directory, options.Logger); err != nil {
+func (s *Store) openFiles(options Options, verifier *chain.Verifier) error {
+	err := migration.MigrateArchive(context.Background(), migration.Options{
+		Directory: options.Directory, EntriesDirectory: options.EntriesDirectory, Genesis: options.Genesis,
+		Verifier: verifier, Logger: options.Logger, Disk: options.disk,
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.openManifest(); err != nil {
+		return err
+	}
+	if s.tail, err = history.OpenTail(options.Directory, options.disk); err != nil {
 		return err
 	}
 	s.state, err = statefiles.Open(statefiles.Options{
-		Directory: options.Directory, Genesis: options.Genesis, GenesisAccountsFile: options.GenesisAccountsFile, Logger: options.Logger,
-		Remote: options.Remote, Verifier: verifier, CheckSnapshot: s.checkSnapshot, NeedsSnapshot: options.NeedsSnapshot, HandleDownload: s.copyVoidsBeforeSnapshot,
-		MinSnapshotCost: options.minSnapshotCost, MinFastForwardCost: options.minFastForwardCost,
+		Directory: options.Directory, Genesis: options.Genesis, GenesisAccountsFile: options.GenesisAccountsFile,
+		Logger: options.Logger, Remote: options.Remote, Verifier: verifier, CheckSnapshot: s.checkSnapshot,
+		NeedsSnapshot: options.NeedsSnapshot, HandleDownload: s.copyVoidsBeforeSnapshot, ReadProofs: s.tail.Read,
+		Disk: options.disk, MinSnapshotCost: options.minSnapshotCost, MinFastForwardCost: options.minFastForwardCost,
 	})
 	if err != nil {
 		return err
 	}
 	s.blocks = s.state.Blocks
-	if s.certificates, err = history.OpenCertificates(s.getPath(datadir.CertificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
+	s.segments = history.NewSegments(s.blocks, s.tail)
+	indexOptions := history.IndexOptions{Logger: options.Logger, Load: s.load, Disk: options.disk}
+	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(datadir.PrunedIndexName), indexOptions); err != nil {
 		return err
 	}
-	if s.finality, err = history.OpenFinalityFiles(s.getPath(datadir.FinalityName)); err != nil {
-		return err
-	}
-	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(datadir.PrunedIndexName), s.load, s.options.Logger); err != nil {
-		return err
-	}
-	s.index, err = history.OpenIndex(s.getPath(datadir.IndexName), s.load, s.options.Logger)
+	s.index, err = history.OpenIndex(s.getPath(datadir.IndexName), indexOptions)
 	return err
+}
+
+// openManifest follows the migration, so only a new archive has none.
+func (s *Store) openManifest() error {
+	if err := diskio.CreateDirectory(s.options.Directory); err != nil {
+		return err
+	}
+	var damage error
+	s.manifest, damage = history.OpenManifest(s.options.Directory, s.options.disk, history.Manifest{LacksProofs: true})
+	if errors.Is(damage, fs.ErrNotExist) {
+		err := s.manifest.Update(func(created *history.Manifest) { created.LacksProofs = false })
+		if !diskio.IsDiskFull(err) {
+			return err
+		}
+	} else if damage != nil {
+		s.options.Logger.Error("the manifest is unreadable; it will be written again", "error", damage)
+	}
+	return nil
 }
 
 // SetStoredEntries gives the next Restore the producer's entry store. Without it, that store counts as empty.
@@ -200,13 +223,11 @@ func (s *Store) SetStoredEntries(stored StoredEntries) { s.storedEntries = store
 func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
 	stored := s.storedEntries
 	s.storedEntries = StoredEntries{}
-	// An earlier release copied no proofs to a replaced disk.
-	s.beginProofCopy(stored.IsReplaced || s.surplusRepair.isPending.Load())
+	s.beginProofCopy(stored.IsReplaced)
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)
 	}
 	s.SetTip(stored.findTip())
-	s.truncateSurplusCertificates(stored)
 	var comparing errgroup.Group
 	if own := *s.newestFinal.Load(); s.options.Remote != nil && own.Number > 0 {
 		comparing.Go(func() error {
@@ -258,10 +279,9 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		"reindex":      s.reindex,
 		"backfill":     s.backfill,
 		"pruned index": s.copyPrunedIndex,
-		"surplus":      s.removeForeignCertificates,
 		"proofs":       s.copyProofs,
 		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
-		"rewrite":      s.rewriteBlockFiles,
+		"seal":         s.sealFiles,
 		"replication":  s.measureReplication,
 		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.state.Height.Load()) },
 	} {
@@ -321,7 +341,7 @@ func (s *Store) writeQueue(ctx context.Context, flushRequests chan<- struct{}) e
 
 // createDirectories creates again those that were deleted while the producer runs. The scrub repairs their contents.
 func (s *Store) createDirectories() (err error) {
-	for _, name := range []string{datadir.BlocksName, datadir.CertificatesName, datadir.FinalityName, datadir.IndexName, datadir.PrunedIndexName, datadir.SnapshotsName} {
+	for _, name := range []string{datadir.BlocksName, datadir.IndexName, datadir.PrunedIndexName, datadir.SnapshotsName} {
 		err = cmp.Or(err, diskio.CreateDirectory(s.getPath(name)))
 	}
 	return err
@@ -338,6 +358,7 @@ func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 	byteCount := 0
 	for _, block := range blocks {
 		s.state.CountReplayCost(block)
+		s.load.RecordBlock(block)
 		byteCount += block.EstimateMemory()
 	}
 	s.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
@@ -216,7 +217,7 @@ func TestCorruptFilesAreRepairedFromPeers(t *testing.T) {
 		"index":     func(t *testing.T, p *testProducer) { archivetest.CorruptFile(t, p.getPath(datadir.IndexName), "*") },
 		"no blocks": func(t *testing.T, p *testProducer) { require.NoError(t, os.RemoveAll(p.getPath(datadir.BlocksName))) },
 		"certificates": func(t *testing.T, p *testProducer) {
-			require.NoError(t, os.RemoveAll(p.getPath(datadir.CertificatesName)))
+			require.NoError(t, os.RemoveAll(p.getPath(history.TailName)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -12,24 +12,14 @@ import (
 )
 
 // A producer that is left alone must report void marks, also of blocks that it has not downloaded yet. So it
-// copies the marks that its index lacks ahead of those blocks, and keeps them in one file.
+// copies the marks that its index lacks ahead of those blocks, and keeps them in the manifest.
 
 const (
-	copiedVoidsName = "voids"
 	// maxCopiedVoidBlocks is the range of one request. If every block has a mark, the answer has about 8 MiB.
 	maxCopiedVoidBlocks = 1 << 20
 	// maxUnindexedVoidBlocks bounds the seals that one query reads. It is the range of one zanzibar_getVoids.
 	maxUnindexedVoidBlocks = 10_000
 )
-
-// loadCopiedVoids starts from the empty set if the file is unreadable, so that its marks are copied again.
-func (s *Store) loadCopiedVoids() {
-	copied, err := history.ReadVoidSet(s.getPath(copiedVoidsName))
-	if err != nil {
-		s.options.Logger.Error("copied void marks are unreadable; they will be copied again", "error", err)
-	}
-	s.copiedVoids.Store(&copied)
-}
 
 // collectVoids returns what the write queue, the index and the copied marks hold of blocks.
 func (s *Store) collectVoids(blocks history.Range) (history.VoidSet, error) {
@@ -39,7 +29,7 @@ func (s *Store) collectVoids(blocks history.Range) (history.VoidSet, error) {
 	s.mu.Unlock()
 	marks, coverage, err := s.index.Lookup(history.VoidKey, chain.Slot{Block: blocks.First}, blocks.Last, math.MaxInt)
 	indexed := history.VoidSet{Coverage: coverage, Marks: marks}
-	return indexed.Merge(queued).Merge(s.copiedVoids.Load().Select(blocks)).Select(blocks), err
+	return indexed.Merge(queued).Merge(s.manifest.Get().Voids.Select(blocks)).Select(blocks), err
 }
 
 // readUnindexedVoids reads the marks of the blocks from to to that known lacks from their stored seals, until one is
@@ -87,7 +77,7 @@ func (s *Store) copyVoids(ctx context.Context, height uint64) (err error) {
 	if s.options.Remote == nil {
 		return nil
 	}
-	previous := s.copiedVoids.Load()
+	previous := &s.manifest.Get().Voids
 	known := history.VoidSet{Coverage: s.index.GetCoverage()}.Merge(history.VoidSet{Coverage: previous.Coverage}).Coverage
 	var gaps []history.Range
 	for gap, hasGap := known.FindGap(s.GetCompleteFloor(), height); hasGap; gap, hasGap = known.FindGap(gap.Last+1, height) {
@@ -110,8 +100,7 @@ func (s *Store) copyVoids(ctx context.Context, height uint64) (err error) {
 		return err
 	}
 	// On a full disk the marks are still served from memory.
-	s.copiedVoids.Store(copied)
-	return errors.Join(err, copied.WriteFile(s.getPath(copiedVoidsName)))
+	return errors.Join(err, s.manifest.Update(func(manifest *history.Manifest) { manifest.Voids = *copied }))
 }
 
 func (s *Store) copyVoidsBeforeSnapshot(ctx context.Context, height uint64) {

@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
@@ -48,7 +49,7 @@ func TestReplacedProducerReportsVoidsAloneBeforeItsBackfill(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 600)
 	var isPeerDown atomic.Bool
-	peer := startFilter(t, startProducer(t, final, Options{}).advance(590), func(method string) bool { return method != archiveapi.BlockMethod && !isPeerDown.Load() })
+	peer := startFilter(t, startProducer(t, final, Options{}).advance(590), func(method string) bool { return method != archiveapi.SegmentMethod && !isPeerDown.Load() })
 	producer := startProducer(t, final, Options{Remote: newClient(final, peer)})
 	isPeerDown.Store(true)
 	producer.advance(600)
@@ -61,12 +62,12 @@ func TestReplacedProducerReportsVoidsAloneBeforeItsBackfill(t *testing.T) {
 	requireAllVoids(t, producer, 590)
 
 	producer.stop()
-	archivetest.CorruptFile(t, producer.getPath(copiedVoidsName))
+	archivetest.CorruptFile(t, producer.getPath(history.ManifestName))
 	producer = startProducer(t, final, Options{Directory: producer.options.Directory, Remote: newClient(final, peer)})
 	_, err := producer.GetVoids(t.Context(), 1, 590)
 	require.ErrorIs(t, err, chainview.ErrUnavailable, "a corrupt file must not give an empty answer")
 	isPeerDown.Store(false)
-	archivetest.WaitUntil(t, func() bool { return producer.copiedVoids.Load().Coverage.Covers(1, 590) })
+	archivetest.WaitUntil(t, func() bool { return producer.manifest.Get().Voids.Coverage.Covers(1, 590) })
 	isPeerDown.Store(true)
 	requireAllVoids(t, producer, 590)
 }

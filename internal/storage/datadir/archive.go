@@ -2,10 +2,8 @@ package datadir
 
 // The subdirectories of an archive.
 const (
-	BlocksName       = "blocks"
-	CertificatesName = "certificates"
-	FinalityName     = "finality"
-	IndexName        = "index"
-	PrunedIndexName  = "pruned-index"
-	SnapshotsName    = "snapshots"
+	BlocksName      = "blocks"
+	IndexName       = "index"
+	PrunedIndexName = "pruned-index"
+	SnapshotsName   = "snapshots"
 )

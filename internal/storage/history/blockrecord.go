@@ -26,6 +26,7 @@ const (
 type blockRecord struct {
 	file   io.ReaderAt
 	offset int64
+	header [blockHeaderBytes]byte
 
 	number            uint64
 	time              uint64
@@ -92,7 +93,7 @@ func readBlockRecord(file io.ReaderAt, fileBytes, offset int64, number uint64) (
 		return nil, err
 	}
 	record := &blockRecord{
-		file: file, offset: offset,
+		file: file, offset: offset, header: header,
 		number: binary.BigEndian.Uint64(header[4:]), time: binary.BigEndian.Uint64(header[12:]), hash: common.Hash(header[20:52]),
 		entryCount: binary.BigEndian.Uint32(header[52:]), bodyBytes: binary.BigEndian.Uint32(header[56:]),
 		directoryChecksum: binary.BigEndian.Uint32(header[60:]), bodyChecksum: binary.BigEndian.Uint32(header[64:]),
@@ -164,17 +165,16 @@ func (r *blockRecord) verify() error {
 	return nil
 }
 
-// readWhole returns the checked bytes of the record.
-func (r *blockRecord) readWhole() ([]byte, error) {
-	encoded := make([]byte, r.getEnd()-r.offset)
-	if err := readAt(r.file, encoded, r.offset); err != nil {
-		return nil, err
-	}
-	copied, err := readBlockRecord(bytes.NewReader(encoded), int64(len(encoded)), 0, r.number)
+func (r *blockRecord) readBlock(decode func([]byte) (*chain.Block, error)) (*chain.Block, error) {
+	encoded, err := r.readBody()
 	if err != nil {
 		return nil, err
 	}
-	return encoded, copied.verify()
+	block, err := decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return block, nil
 }
 
 // entryDirectory has, for each entry, its offset in the body, its Count and its checksum.

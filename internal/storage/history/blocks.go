@@ -13,6 +13,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -39,18 +40,21 @@ type blockFile struct {
 	offsets []int64
 	// corrupt lists, in order, the blocks that failed a check since the start of the process.
 	corrupt []uint64
-	// isTableCorrupt is set if a scrub found the records intact, but not the table.
-	isTableCorrupt bool
+	// isSealed is set for a segment.
+	isSealed bool
+	// finishedAt is zero if an earlier process finished the file.
+	finishedAt time.Time
+	// isTrailerCorrupt is set if a table or a proof has failed a check.
+	isTrailerCorrupt bool
 	// isCounted is set once Blocks.damagedFileCount includes the file.
 	isCounted bool
 }
 
 // Blocks is the set of block files. It is safe for concurrent use.
 type Blocks struct {
-	directory string
-	logger    *slog.Logger
-	// syncData is diskio.SyncData, except in tests.
-	syncData         func(*os.File) error
+	directory        string
+	logger           *slog.Logger
+	disk             diskio.Disk
 	coverage         atomic.Pointer[Coverage]
 	damagedFileCount atomic.Uint64
 	mu               struct {
@@ -68,23 +72,42 @@ type PaymentLocation struct {
 	BlockTime uint64
 }
 
-// OpenBlocks opens the block files in directory, and finishes those that were being written.
-func OpenBlocks(directory string, verifier *chain.Verifier, logger *slog.Logger) (*Blocks, error) {
-	names, err := diskio.PrepareDirectory(directory)
+// BlocksOptions configures OpenBlocks.
+type BlocksOptions struct {
+	Verifier *chain.Verifier
+	Logger   *slog.Logger
+	Disk     diskio.Disk
+	// ReadProofs lets a start salvage the blocks after a corrupt header of an active file. It may be nil.
+	ReadProofs func(number uint64) BlockProofs
+}
+
+// parseFinishedName returns the finished block file or the segment with name, or nil.
+func parseFinishedName(name string) *blockFile {
+	for _, suffix := range []string{finishedSuffix, SegmentSuffix} {
+		if blocks, isValid := ParseRangeName(name, suffix); isValid {
+			return &blockFile{blocks: blocks, name: name, isSealed: suffix == SegmentSuffix}
+		}
+	}
+	return nil
+}
+
+// OpenBlocks opens the block files and the segments in directory, and finishes the files that were being written.
+func OpenBlocks(directory string, options BlocksOptions) (*Blocks, error) {
+	names, err := options.Disk.PrepareDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	blocks := &Blocks{directory: directory, logger: logger, syncData: diskio.SyncData}
+	blocks := &Blocks{directory: directory, logger: options.Logger, disk: options.Disk}
 	for _, name := range names {
-		if numbers, isFinished := ParseRangeName(name, finishedSuffix); isFinished {
-			blocks.insertFile(&blockFile{blocks: numbers, name: name})
+		if file := parseFinishedName(name); file != nil {
+			blocks.insertFile(file)
 		}
 	}
 	blocks.rebuildCoverage()
 	for _, name := range names {
 		var first uint64
 		if _, err := fmt.Sscanf(name, "%d", &first); err == nil && filepath.Ext(name) == filepath.Ext(activeNameFormat) {
-			if err := blocks.recoverFile(name, first, verifier); err != nil {
+			if err := blocks.recoverFile(name, first, options); err != nil {
 				return nil, fmt.Errorf("recover block file %s: %w", name, err)
 			}
 		}
@@ -263,14 +286,8 @@ func (b *Blocks) ReadUndecodedBlock(number uint64) (*chain.Block, error) {
 
 func (b *Blocks) readBlock(number uint64, decode func([]byte) (*chain.Block, error)) (block *chain.Block, err error) {
 	err = b.readRecord(number, func(record *blockRecord) error {
-		encoded, err := record.readBody()
-		if err != nil {
-			return err
-		}
-		if block, err = decode(encoded); err != nil {
-			return fmt.Errorf("%w: %w", errCorrupt, err)
-		}
-		return nil
+		block, err = record.readBlock(decode)
+		return err
 	})
 	return block, err
 }

@@ -20,8 +20,12 @@ func newVerifier(t testing.TB) *chain.Verifier {
 	return verifier
 }
 
+func newBlocksOptions(t testing.TB) BlocksOptions {
+	return BlocksOptions{Verifier: newVerifier(t), Logger: discardLogger}
+}
+
 func openBlocks(t testing.TB, directory string) *Blocks {
-	blocks, err := OpenBlocks(directory, newVerifier(t), discardLogger)
+	blocks, err := OpenBlocks(directory, newBlocksOptions(t))
 	require.NoError(t, err)
 	return blocks
 }
@@ -108,7 +112,7 @@ func TestActiveFileOfANewerFormatIsKept(t *testing.T) {
 	contents[len(blockMagic)]++
 	binary.BigEndian.PutUint32(contents[blockHeaderBytes-4:], diskio.ComputeChecksum(contents[:blockHeaderBytes-4]))
 	require.NoError(t, os.WriteFile(path, contents, diskio.FileMode))
-	_, err = OpenBlocks(directory, newVerifier(t), discardLogger)
+	_, err = OpenBlocks(directory, newBlocksOptions(t))
 	require.ErrorContains(t, err, "format version 3")
 	require.FileExists(t, path)
 }
@@ -146,64 +150,6 @@ func TestCorruptBlockCanBeStoredAgain(t *testing.T) {
 			require.Equal(t, Coverage{{1, uint64(height)}}, store.GetCoverage())
 		}
 	}
-}
-
-func TestCertificatesKeepTheGreatestCount(t *testing.T) {
-	network, directory := chainfixture.NewNetwork(1), t.TempDir()
-	branch := network.NewBranch()
-	branch.OpenQuorumEpoch()
-	first, second := branch.AddTransfers(chainfixture.Transfer{Receiver: 1}), branch.AddTransfers(chainfixture.Transfer{Receiver: 2})
-	greatest := network.Certify(second, second, second, second, second, second)
-	store, err := OpenCertificates(directory, len(network.Brokers))
-	require.NoError(t, err)
-	lesser := network.Certify(first, first)
-	for _, certificate := range []*chain.Certificate{lesser, greatest, network.Certify(first, second)} {
-		require.NoError(t, store.Write([]chain.BlockCertificates{{Block: 1, Attached: certificate}}))
-	}
-	requireAttached := func(number uint64, expected *chain.Certificate) {
-		actual, err := store.Read(number)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual.Attached)
-	}
-	for number, expected := range map[uint64]*chain.Certificate{0: nil, 1: greatest, 2: nil, 1 << 63: nil} {
-		requireAttached(number, expected)
-	}
-	// A torn write of the greatest certificate leaves the previous one.
-	for index, expected := range []*chain.Certificate{lesser, nil} {
-		flipByte(t, listFiles(t, directory)[index], store.slotBytes+100)
-		requireAttached(1, expected)
-	}
-
-	detached := []*chain.DetachedCertificate{chain.DetachCertificate(greatest, branch.Entries[1:])}
-	require.NoError(t, store.Write([]chain.BlockCertificates{{Block: 1, Detached: detached}}))
-	require.NoError(t, store.Prune(1))
-	require.Len(t, listFiles(t, directory), 3)
-	require.NoError(t, store.Prune(certificatesPerFile-1))
-	require.Len(t, listFiles(t, directory), 2)
-	require.NoError(t, store.Prune(certificatesPerFile))
-	require.Empty(t, listFiles(t, directory))
-}
-
-func FuzzCertificateSlot(f *testing.F) {
-	network := chainfixture.NewNetwork(1)
-	branch := network.NewBranch()
-	branch.OpenQuorumEpoch()
-	batch := branch.AddTransfers(chainfixture.Transfer{Receiver: 1})
-	store, err := OpenCertificates(f.TempDir(), len(network.Brokers))
-	require.NoError(f, err)
-	f.Add(chain.MustEncodeRLP(network.Certify(batch, batch)), uint16(0))
-	f.Fuzz(func(t *testing.T, encoded []byte, extraLength uint16) {
-		// The checksum is always valid, so that the input reaches the decoder.
-		slot := make([]byte, store.slotBytes)
-		binary.BigEndian.PutUint16(slot[4:], FormatVersion)
-		binary.BigEndian.PutUint16(slot[6:], uint16(len(encoded))+extraLength)
-		copy(slot[certificateHeaderBytes:], encoded)
-		binary.BigEndian.PutUint32(slot, diskio.ComputeChecksum(slot[4:]))
-		if certificate := store.readSlot(bytes.NewReader(slot), 0, batch.Block).certificate; certificate != nil {
-			require.Equal(t, batch.Block, certificate.Prefix.Position.Block)
-			require.True(t, bytes.HasPrefix(slot[certificateHeaderBytes:], chain.MustEncodeRLP(certificate)))
-		}
-	})
 }
 
 func FuzzBlockRecord(f *testing.F) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -33,12 +34,12 @@ type BlockWriter struct {
 
 // NewWriter returns a writer that starts new files.
 func (b *Blocks) NewWriter() *BlockWriter {
-	return &BlockWriter{blocks: b, write: diskio.WriteSmoothly}
+	return &BlockWriter{blocks: b, write: b.disk.WriteSmoothly}
 }
 
 // NewBulkWriter is NewWriter with diskio.WriteInBulk.
 func (b *Blocks) NewBulkWriter() *BlockWriter {
-	return &BlockWriter{blocks: b, write: diskio.WriteInBulk}
+	return &BlockWriter{blocks: b, write: b.disk.WriteInBulk}
 }
 
 // Append writes block, to a new file unless it follows the previous one. Commit makes it readable.
@@ -83,9 +84,9 @@ func (w *BlockWriter) canContinue(number uint64) bool {
 // the pages as written, so a second sync proves nothing. The blocks are dropped instead, and with them a new file.
 func (w *BlockWriter) sync() error {
 	committedCount := len(w.source.offsets)
-	err := w.blocks.syncData(w.file)
+	err := w.blocks.disk.SyncData(w.file)
 	if err == nil && committedCount == 0 {
-		err = diskio.SyncPath(w.blocks.directory)
+		err = w.blocks.disk.SyncPath(w.blocks.directory)
 	}
 	if err == nil {
 		return nil
@@ -158,10 +159,10 @@ func encodeTable(offsets []int64) (table []byte) {
 // finishFile writes the table of source at end, and gives the file its final name.
 func (b *Blocks) finishFile(source *blockFile, file *os.File, end int64) error {
 	table := encodeTable(source.offsets)
-	if _, err := file.WriteAt(table, end); err != nil {
+	if err := b.disk.WriteAt(file, table, end); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Truncate(end+int64(len(table))), file.Sync()); err != nil {
+	if err := errors.Join(file.Truncate(end+int64(len(table))), b.disk.Sync(file)); err != nil {
 		return err
 	}
 	// After a crash the file has either name, and both are valid.
@@ -172,6 +173,6 @@ func (b *Blocks) finishFile(source *blockFile, file *os.File, end int64) error {
 		return err
 	}
 	b.mu.files = slices.DeleteFunc(b.mu.files, func(replaced *blockFile) bool { return replaced.name == name })
-	source.name, source.offsets = name, nil
+	source.name, source.offsets, source.finishedAt = name, nil, time.Now()
 	return nil
 }

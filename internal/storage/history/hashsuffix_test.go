@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"log/slog"
 	"slices"
 	"testing"
 
@@ -16,10 +15,10 @@ import (
 func TestOtherHashIsExcludedFromABlockThatAnEarlierReleaseIndexed(t *testing.T) {
 	t.Parallel()
 	blocks := buildBlocks(2)
-	index, err := OpenIndex(t.TempDir(), NewLoad(), slog.Default())
+	index, err := OpenIndex(t.TempDir(), IndexOptions{Logger: discardLogger})
 	require.NoError(t, err)
 	defer index.Close()
-	pruned, err := OpenPrunedIndex(t.TempDir(), NewLoad(), slog.Default())
+	pruned, err := OpenPrunedIndex(t.TempDir(), IndexOptions{Logger: discardLogger})
 	require.NoError(t, err)
 	defer pruned.Close()
 	index.addRun(1, slices.DeleteFunc(buildItems(blocks[1]), func(next item) bool { return next.key > VoidKey }))

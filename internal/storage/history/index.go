@@ -12,7 +12,6 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -36,6 +35,7 @@ type Index struct {
 	directory     string
 	logger        *slog.Logger
 	load          *Load
+	disk          diskio.Disk
 	maxMemoryRuns int
 	// isCondensed is set for a PrunedIndex.
 	isCondensed      bool
@@ -53,9 +53,18 @@ type Index struct {
 	}
 }
 
+// IndexOptions configures OpenIndex.
+type IndexOptions struct {
+	Logger *slog.Logger
+	// Load is shared by the indexes of an archive. It defaults to that of an idle chain.
+	Load *Load
+	Disk diskio.Disk
+}
+
 // OpenIndex opens the index files in directory. It deletes those that are corrupt or superseded.
-func OpenIndex(directory string, load *Load, logger *slog.Logger) (*Index, error) {
-	names, err := diskio.PrepareDirectory(directory)
+func OpenIndex(directory string, options IndexOptions) (*Index, error) {
+	logger := options.Logger
+	names, err := options.Disk.PrepareDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +75,10 @@ func OpenIndex(directory string, load *Load, logger *slog.Logger) (*Index, error
 		}
 	}
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last)) })
-	index := &Index{directory: directory, logger: logger, load: load, maxMemoryRuns: maxMemoryRuns}
+	index := &Index{
+		directory: directory, logger: logger, load: cmp.Or(options.Load, NewLoad()), disk: options.Disk,
+		maxMemoryRuns: maxMemoryRuns,
+	}
 	var obsoleteNames []string
 	for _, blocks := range ranges {
 		name := blocks.formatName(runSuffix)
@@ -107,11 +119,6 @@ func (x *Index) Prepare(block *chain.Block) (publish func()) {
 		return func() {}
 	}
 	items := buildItems(block)
-	blockBytes := 0
-	for _, entry := range block.Entries {
-		blockBytes += len(entry.Encoded)
-	}
-	x.load.recordBlock(time.Now(), blockBytes, len(items)*itemBytes)
 	return func() { x.addRun(number, items) }
 }
 
@@ -211,7 +218,7 @@ func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limite
 	defer x.replaceMutex.Unlock()
 	// If a corrupt input is dropped during a merge and indexed again, two files are written for its blocks.
 	isSuperseded := slices.ContainsFunc(x.listRuns(), func(other *run) bool {
-		return blocks.overlapsRun(other) && !(blocks.Contains(other.blocks.First) && blocks.Contains(other.blocks.Last))
+		return blocks.overlapsRun(other) && (other.blocks.First < blocks.First || other.blocks.Last > blocks.Last)
 	})
 	if isSuperseded {
 		return errors.Join(merged.file.Close(), removeFiles(x.directory, []string{blocks.formatName(runSuffix)}))
@@ -222,7 +229,7 @@ func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limite
 // createRun stores what write produces as the file of blocks, and opens it.
 func (x *Index) createRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) (*run, error) {
 	path := x.getPath(blocks)
-	if err := diskio.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) }); err != nil {
+	if err := x.disk.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) }); err != nil {
 		return nil, err
 	}
 	return x.openFile(blocks)
@@ -257,8 +264,7 @@ func (x *Index) overwritePage(target *run, contents []byte, offset int64) error 
 	if err != nil || !os.SameFile(current, original) {
 		return err
 	}
-	_, err = file.WriteAt(contents, offset)
-	return errors.Join(err, file.Sync())
+	return errors.Join(x.disk.WriteAt(file, contents, offset), x.disk.Sync(file))
 }
 
 func (r Range) overlapsRun(other *run) bool {

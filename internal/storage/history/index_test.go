@@ -18,7 +18,7 @@ import (
 )
 
 func openIndex(t testing.TB, directory string) *Index {
-	index, err := OpenIndex(directory, NewLoad(), discardLogger)
+	index, err := OpenIndex(directory, IndexOptions{Logger: discardLogger})
 	require.NoError(t, err)
 	index.maxMemoryRuns = 2
 	t.Cleanup(func() { require.NoError(t, index.Close()) })

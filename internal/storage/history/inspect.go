@@ -22,8 +22,8 @@ func InspectBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
 	for _, entry := range entries {
 		name := entry.Name()
 		var first uint64
-		if numbers, isFinished := ParseRangeName(name, finishedSuffix); isFinished {
-			blocks.insertFile(&blockFile{blocks: numbers, name: name})
+		if file := parseFinishedName(name); file != nil {
+			blocks.insertFile(file)
 		} else if _, err := fmt.Sscanf(name, "%d", &first); err == nil &&
 			filepath.Ext(name) == filepath.Ext(activeNameFormat) {
 			if err := blocks.inspectActiveFile(name, first); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -53,14 +53,4 @@ func (b *Blocks) inspectActiveFile(name string, first uint64) error {
 		b.insertFile(&blockFile{blocks: Range{first, first + uint64(len(offsets)) - 1}, name: name, offsets: offsets})
 	}
 	return checkBlockFormat(file)
-}
-
-// InspectCertificates is OpenCertificates for reading.
-func InspectCertificates(directory string, brokerCount int) *Certificates {
-	return &Certificates{directory: directory, slotBytes: getCertificateSlotBytes(brokerCount)}
-}
-
-// InspectFinalityFiles is OpenFinalityFiles for reading.
-func InspectFinalityFiles(directory string) *FinalityFiles {
-	return &FinalityFiles{directory: directory}
 }

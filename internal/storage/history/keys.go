@@ -1,7 +1,6 @@
 package history
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -25,7 +25,7 @@ const (
 	VoidKey
 )
 
-// GetPaymentKey returns the key whose slot holds the payment with hash.
+// GetPaymentKey returns the key whose slot holds the payment with hash, or with that intent ID.
 func GetPaymentKey(hash common.Hash) Key {
 	return paymentKind | Key(binary.BigEndian.Uint64(hash[:])>>2)
 }
@@ -36,7 +36,7 @@ func GetBlockKey(hash common.Hash) Key { return blockKind | Key(binary.BigEndian
 // GetAddressKey returns the key whose slots hold the payments from or to address. It hashes the address
 // because a payer can choose any receiver, such as many with one prefix.
 func GetAddressKey(address common.Address) Key {
-	hash := sha256.Sum256(address[:])
+	hash := sha256fast.Sum256(address[:])
 	return addressKind | Key(binary.BigEndian.Uint64(hash[:])>>2)
 }
 
@@ -119,6 +119,9 @@ func buildItems(block *chain.Block) []item {
 	for index, payment := range block.ScanPayments() {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
 		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot})
+		if intentID, hasIntentID := payment.GetIntentID(); hasIntentID {
+			items = append(items, item{GetPaymentKey(intentID), slot}, item{getSuffixKey(intentID), slot})
+		}
 		for address := range listIndexedAddresses(payment) {
 			items = append(items, item{builder.addressKeys.getKey(&address), slot})
 		}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"io"
 	"math"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 const (
@@ -20,7 +22,9 @@ const (
 	// The rates of flushes and of merges are these multiples of the rate of new index items.
 	flushRateFactor = 4
 	mergeRateFactor = 12
-	// scrubRateFactor is the same for the rate of all new bytes, so that a scrub catches up with the writer.
+	// copyRateFactor is the same for the rate of all new bytes, so that a backfill catches up with the chain.
+	copyRateFactor = 2
+	// scrubRateFactor lets a scrub catch up with the writer.
 	scrubRateFactor = 2
 	// A busy chain has more index files, which saves most of the merging. Each indexRatePerExtraPage bytes per second,
 	// or about 4,000 payments, allow a lookup one more page.
@@ -30,8 +34,8 @@ const (
 
 // Load paces background work by the rate at which blocks arrive. It is safe for concurrent use.
 type Load struct {
-	flushLimiter, mergeLimiter *rate.Limiter
-	mu                         struct {
+	flushLimiter, mergeLimiter, copyLimiter *rate.Limiter
+	mu                                      struct {
 		sync.Mutex
 		// The rates are in bytes per second, as of recordedAt.
 		indexRate, totalRate float64
@@ -42,7 +46,16 @@ type Load struct {
 // NewLoad returns the Load of an idle chain.
 func NewLoad() *Load {
 	newLimiter := func() *rate.Limiter { return rate.NewLimiter(minWriteBytesPerSecond, diskio.BulkChunkBytes) }
-	return &Load{flushLimiter: newLimiter(), mergeLimiter: newLimiter()}
+	return &Load{flushLimiter: newLimiter(), mergeLimiter: newLimiter(), copyLimiter: newLimiter()}
+}
+
+// RecordBlock counts a new block of the chain. A copied one does not count, or a backfill would raise its own pace.
+func (l *Load) RecordBlock(block *chain.Block) {
+	blockBytes := 0
+	for _, entry := range block.Entries {
+		blockBytes += len(entry.Encoded)
+	}
+	l.recordBlock(time.Now(), blockBytes, int(block.SealEntry().Count)*itemsPerTransfer*itemBytes)
 }
 
 func (l *Load) recordBlock(now time.Time, blockBytes, indexBytes int) {
@@ -55,6 +68,7 @@ func (l *Load) recordBlock(now time.Time, blockBytes, indexBytes int) {
 	l.mu.recordedAt = now
 	l.flushLimiter.SetLimit(rate.Limit(max(minWriteBytesPerSecond, flushRateFactor*l.mu.indexRate)))
 	l.mergeLimiter.SetLimit(rate.Limit(max(minWriteBytesPerSecond, mergeRateFactor*l.mu.indexRate)))
+	l.copyLimiter.SetLimit(rate.Limit(max(minWriteBytesPerSecond, copyRateFactor*l.mu.totalRate)))
 }
 
 func (l *Load) countExtraPages() int {
@@ -74,4 +88,9 @@ func (l *Load) NewScrubPacer(dutyCycle float64) diskio.Pacer {
 	return func(ctx context.Context, byteCount int, duration time.Duration) error {
 		return diskio.NewPacer(l.getScrubBytesPerSecond(), dutyCycle)(ctx, byteCount, duration)
 	}
+}
+
+// LimitCopy paces the copy of a segment to output.
+func (l *Load) LimitCopy(ctx context.Context, output io.Writer) io.Writer {
+	return diskio.LimitWriter(ctx, output, l.copyLimiter)
 }

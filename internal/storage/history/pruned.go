@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -26,8 +24,8 @@ const maxTransferHeaderBytes = 32
 type PrunedIndex struct{ *Index }
 
 // OpenPrunedIndex is OpenIndex for condensed files.
-func OpenPrunedIndex(directory string, load *Load, logger *slog.Logger) (PrunedIndex, error) {
-	index, err := OpenIndex(directory, load, logger)
+func OpenPrunedIndex(directory string, options IndexOptions) (PrunedIndex, error) {
+	index, err := OpenIndex(directory, options)
 	if err == nil {
 		index.isCondensed = true
 	}
@@ -175,7 +173,7 @@ func (p PrunedIndex) Import(ctx context.Context, input io.Reader, blocks Range) 
 	if shared.First > shared.Last {
 		return fmt.Errorf("index has blocks %d to %d, expected a part of %d to %d", header.Blocks.First, header.Blocks.Last, blocks.First, blocks.Last)
 	}
-	file, err := diskio.CreatePendingFile(p.directory)
+	file, err := p.disk.CreatePendingFile(p.directory)
 	if err != nil {
 		return err
 	}

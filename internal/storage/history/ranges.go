@@ -1,4 +1,4 @@
-// Package history stores a producer's final blocks, their certificates and their index, on the local
+// Package history stores a producer's final blocks, their proofs and their index, on the local
 // disk only. Every read checks a checksum. Data that fails the check leaves the coverage of its store,
 // so that the caller sees a gap that it can fill, and never a wrong or falsely absent answer.
 package history
@@ -11,8 +11,8 @@ import (
 	"sort"
 )
 
-// FormatVersion is the version of block records, slots and checked files. Version 1 has the same layouts, but only
-// the entries and certificates of chain.ProtocolVersion1.
+// FormatVersion is the version of block records. Version 1 has the same layout, but only the entries of
+// chain.ProtocolVersion1.
 const FormatVersion = 2
 
 func isReadableVersion(version uint16) bool { return version >= 1 && version <= FormatVersion }

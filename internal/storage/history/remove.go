@@ -2,14 +2,13 @@ package history
 
 import (
 	"context"
+	"errors"
 	"io"
-	"os"
-
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"math"
+	"slices"
 )
 
-// RemoveBlocks durably deletes the items of blocks, which leaves a gap in the coverage. It must not run concurrently with Compact or TakeRuns.
+// RemoveBlocks durably deletes the items of blocks, which leaves a gap in the coverage. It must not run concurrently with a merge or TakeRuns.
 func (x *Index) RemoveBlocks(ctx context.Context, blocks Range) error {
 	for _, input := range x.listRuns() {
 		if blocks.overlapsRun(input) {
@@ -18,7 +17,7 @@ func (x *Index) RemoveBlocks(ctx context.Context, blocks Range) error {
 			}
 		}
 	}
-	return diskio.SyncPath(x.directory)
+	return x.disk.SyncPath(x.directory)
 }
 
 // splitRun replaces input with its parts outside removed. Until its file is deleted, OpenIndex prefers that to the parts.
@@ -44,30 +43,34 @@ func (x *Index) splitRun(ctx context.Context, input *run, removed Range) error {
 	return x.removeRuns(input.blocks.overlapsRun, parts...)
 }
 
-// RemoveAttached durably empties each slot of a block whose certificate matches, and reports whether it found one.
-func (c *Certificates) RemoveAttached(number uint64, matches func(*chain.Certificate) bool) (isRemoved bool, _ error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	slots, err := c.readSlots(number)
-	for index, slot := range slots {
-		if err == nil && slot.certificate != nil && matches(slot.certificate) {
-			isRemoved, err = true, c.clearSlot(c.locateSlot(number, slotSuffixes[index]))
-		}
-	}
-	return isRemoved, err
+// Truncate deletes the items of the blocks after last.
+func (x *Index) Truncate(ctx context.Context, last uint64) error {
+	return x.RemoveBlocks(ctx, Range{last + 1, math.MaxUint64})
 }
 
-func (c *Certificates) clearSlot(path string, offset int64) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
+// Truncate durably deletes the blocks after last, and their proofs. Nothing else may use s meanwhile.
+func (s *Segments) Truncate(last uint64) error {
+	for _, source := range s.blocks.listFiles() {
+		if source.blocks.Last <= last {
+			continue
+		}
+		// A copy would fail on damage that is not marked yet.
+		if _, err := s.blocks.scrubFile(context.Background(), source, nil); err != nil {
+			return err
+		}
+		for _, kept := range s.blocks.GetCoverage().Intersect(Coverage{{source.blocks.First, last}}) {
+			if err := s.rewriteFile(&blockFile{blocks: kept, name: source.name}, SealOptions{}); err != nil {
+				return err
+			}
+		}
+		s.blocks.mu.Lock()
+		s.blocks.mu.files = slices.DeleteFunc(s.blocks.mu.files, func(file *blockFile) bool { return file == source })
+		s.blocks.rebuildCoverage()
+		s.blocks.mu.Unlock()
+		if err := removeFiles(s.blocks.directory, []string{source.name}); err != nil {
+			return err
+		}
 	}
-	defer file.Close()
-	c.mu.Lock()
-	_, err = file.WriteAt(make([]byte, c.slotBytes), offset)
-	c.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	return c.syncPath(path)
+	err := s.tail.remove(func(proofs BlockProofs) bool { return proofs.Certificates.Block > last })
+	return errors.Join(err, s.tail.Compact(), s.blocks.disk.SyncPath(s.blocks.directory))
 }

@@ -2,9 +2,7 @@ package history
 
 import (
 	"bytes"
-	"io"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -12,9 +10,17 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
+
+// failingSync is a diskio.Device whose writes reach only the page cache.
+type failingSync struct{}
+
+func (failingSync) WriteAt(file *os.File, data []byte, offset int64) error {
+	return diskio.Disk{}.WriteAt(file, data, offset)
+}
+
+func (failingSync) Sync(*os.File) error { return syscall.EIO }
 
 func TestBlocksOfAFailedSyncCountOnlyOnceTheyAreWrittenAgain(t *testing.T) {
 	blocks := buildBlocks(4)[1:]
@@ -23,11 +29,11 @@ func TestBlocksOfAFailedSyncCountOnlyOnceTheyAreWrittenAgain(t *testing.T) {
 		store := openBlocks(t, directory)
 		writer := appendBlocks(t, store, blocks[:committedCount])
 		require.NoError(t, writer.Append(t.Context(), blocks[committedCount]))
-		store.syncData = func(*os.File) error { return syscall.EIO }
+		store.disk.Device = failingSync{}
 		require.ErrorIs(t, writer.Commit(), syscall.EIO)
 
 		// As on Linux, the next sync succeeds without writing the lost pages.
-		store.syncData = diskio.SyncData
+		store.disk.Device = nil
 		require.NoError(t, writer.Commit())
 		require.NoError(t, writer.Finish(t.Context()))
 		require.EqualValues(t, committedCount, store.GetCoverage().GetHeight())
@@ -56,15 +62,18 @@ func TestCorruptHeaderInTheActiveFileLosesNoBlock(t *testing.T) {
 	}
 }
 
-// openBlocksWithCertificates opens the directory "blocks" in root, beside the finality certificates of certified.
-func openBlocksWithCertificates(t testing.TB, root string, certified ...*chain.Block) *Blocks {
-	finality, err := OpenFinalityFiles(filepath.Join(root, datadir.FinalityName))
-	require.NoError(t, err)
-	network := chainfixture.NewNetwork(1)
-	for _, block := range certified {
-		require.NoError(t, finality.Write([]chain.FinalityCertificate{network.SignFinality(chain.SummarizeBlock(block.SealEntry()), 0, 1)}))
+// newCertifiedOptions returns options with the finality certificates of certified.
+func newCertifiedOptions(t testing.TB, certified ...*chain.Block) BlocksOptions {
+	options := newBlocksOptions(t)
+	options.ReadProofs = func(number uint64) (proofs BlockProofs) {
+		for _, block := range certified {
+			if block.Number() == number {
+				proofs.Finality = chainfixture.NewNetwork(1).SignFinality(chain.SummarizeBlock(block.SealEntry()), 0, 1)
+			}
+		}
+		return proofs
 	}
-	return openBlocks(t, filepath.Join(root, datadir.BlocksName))
+	return options
 }
 
 func TestSalvageSkipsABlockWithoutAValidSignature(t *testing.T) {
@@ -74,8 +83,8 @@ func TestSalvageSkipsABlockWithoutAValidSignature(t *testing.T) {
 	forged[bytes.Index(forged, signature[:])]++
 	decoded, _ := decodeLeadingBlock(forged)
 	require.NotNil(t, decoded)
-	store := openBlocksWithCertificates(t, t.TempDir(), blocks[2:]...)
-	require.NoError(t, store.salvageBlocks(append(forged, chain.MustEncodeRLP(blocks[3])...), 1, newVerifier(t)))
+	store := openBlocks(t, t.TempDir())
+	require.NoError(t, store.salvageBlocks(append(forged, chain.MustEncodeRLP(blocks[3])...), 1, newCertifiedOptions(t, blocks[2:]...)))
 	require.Equal(t, Coverage{{3, 3}}, store.GetCoverage())
 }
 
@@ -101,44 +110,18 @@ func TestSalvageSkipsAnAbandonedBlockInAMemo(t *testing.T) {
 		}, Coverage{{1, 1}, {3, 3}}},
 	} {
 		root := t.TempDir()
-		writer := appendBlocks(t, openBlocksWithCertificates(t, root, final.Blocks[1:]...), final.Blocks[1:])
+		writer := appendBlocks(t, openBlocks(t, root), final.Blocks[1:])
 		contents, err := os.ReadFile(writer.file.Name())
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(writer.file.Name(), scenario.damage(contents, int(writer.offsets[1]), bytes.Index(contents, memo.Bytes())), diskio.FileMode))
-		require.Equal(t, scenario.expected, openBlocksWithCertificates(t, root).GetCoverage(), name)
+		reopened, err := OpenBlocks(root, newCertifiedOptions(t, final.Blocks[1:]...))
+		require.NoError(t, err)
+		require.Equal(t, scenario.expected, reopened.GetCoverage(), name)
 	}
-}
-
-func TestScrubFindsCorruptionAtEveryOffset(t *testing.T) {
-	directory := t.TempDir()
-	store := openBlocks(t, directory)
-	require.NoError(t, appendBlocks(t, store, buildBlocks(2)[1:]).Finish(t.Context()))
-	contents, err := os.ReadFile(listFiles(t, directory)[0])
-	require.NoError(t, err)
-	isDamaged := func() bool {
-		_, corrupt, isTableCorrupt := store.mu.files[0].findDamage(bytes.NewReader(contents), int64(len(contents)))
-		require.LessOrEqual(t, len(corrupt), 1)
-		return len(corrupt) > 0 || isTableCorrupt
-	}
-	require.False(t, isDamaged())
-	for offset := range contents {
-		contents[offset] ^= 0x10
-		require.True(t, isDamaged(), "offset %d", offset)
-		contents[offset] ^= 0x10
-	}
-
-	path := listFiles(t, directory)[0]
-	flipByte(t, path, len(contents)-1)
-	_, err = store.VisitFiles(2, func(string, int64, func(io.Writer) error) error { return nil })
-	require.ErrorIs(t, err, errCorrupt)
-	require.NoError(t, store.RewriteDamagedFiles(t.Context(), func(file io.Writer) io.Writer { return file }))
-	repaired, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, contents, repaired)
 }
 
 func openPrunedIndex(t testing.TB) PrunedIndex {
-	index, err := OpenPrunedIndex(t.TempDir(), NewLoad(), discardLogger)
+	index, err := OpenPrunedIndex(t.TempDir(), IndexOptions{Logger: discardLogger})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	return index
@@ -188,13 +171,13 @@ func FuzzImport(f *testing.F) {
 }
 
 func FuzzSalvageBlocks(f *testing.F) {
-	blocks, verifier := buildBlocks(1), newVerifier(f)
+	blocks, options := buildBlocks(1), newBlocksOptions(f)
 	var record bytes.Buffer
 	require.NoError(f, encodeBlockRecord(&record, blocks[1]))
 	f.Add(record.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		store := openBlocks(t, t.TempDir())
-		require.NoError(t, store.salvageBlocks(data, 0, verifier))
+		require.NoError(t, store.salvageBlocks(data, 0, options))
 		if len(store.GetCoverage()) > 0 {
 			require.Equal(t, Coverage{{1, 1}}, store.GetCoverage())
 		}

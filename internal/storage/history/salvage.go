@@ -13,12 +13,11 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 // recoverFile finishes a file that was being written, without its torn records at the end. It reads the disk:
 // if the last sync of the previous process failed, the page cache holds records that no later sync writes.
-func (b *Blocks) recoverFile(name string, first uint64, verifier *chain.Verifier) error {
+func (b *Blocks) recoverFile(name string, first uint64, options BlocksOptions) error {
 	path := filepath.Join(b.directory, name)
 	stored, err := diskio.OpenUncached(context.Background(), path, nil)
 	if err != nil {
@@ -36,7 +35,7 @@ func (b *Blocks) recoverFile(name string, first uint64, verifier *chain.Verifier
 	for _, record := range records {
 		source.offsets, end = append(source.offsets, record.offset), record.getEnd()
 	}
-	if err := b.salvageBlocks(readLeniently(stored, end, stored.Size), source.blocks.Last, verifier); err != nil {
+	if err := b.salvageBlocks(readLeniently(stored, end, stored.Size), source.blocks.Last, options); err != nil {
 		return fmt.Errorf("store the intact blocks after offset %d again: %w", end, err)
 	}
 	if len(records) == 0 {
@@ -48,7 +47,7 @@ func (b *Blocks) recoverFile(name string, first uint64, verifier *chain.Verifier
 	}
 	defer file.Close()
 	b.insertFile(source)
-	if err := file.Sync(); err != nil {
+	if err := b.disk.Sync(file); err != nil {
 		return err
 	}
 	// On a full disk the file stays readable through its offsets in memory.
@@ -73,7 +72,7 @@ func readLeniently(file io.ReaderAt, start, end int64) []byte {
 //
 // A payment's data can hold a whole record of an abandoned block, validly signed. So a body counts only if it belongs to
 // the record that starts data or follows such a record, or if the archive has a finality certificate of its block.
-func (b *Blocks) salvageBlocks(data []byte, previousNumber uint64, verifier *chain.Verifier) error {
+func (b *Blocks) salvageBlocks(data []byte, previousNumber uint64, options BlocksOptions) error {
 	// A start does not wait for space.
 	ctx, cancel := context.WithCancelCause(context.Background())
 	cancel(errors.New("the disk is full"))
@@ -81,13 +80,13 @@ func (b *Blocks) salvageBlocks(data []byte, previousNumber uint64, verifier *cha
 	defer writer.Close()
 	for offset, recordOffset := 0, 0; offset < len(data); {
 		block, rest := decodeLeadingBlock(data[offset:])
-		if block == nil || block.Number() <= previousNumber || !verifier.VerifyEntry(block.SealEntry()) {
+		if block == nil || block.Number() <= previousNumber || !options.Verifier.VerifyEntry(block.SealEntry()) {
 			offset++
 			continue
 		}
 		if end := len(data) - len(rest); isRecordOfBlock(data[recordOffset:end], block) {
 			recordOffset = end
-		} else if !b.hasFinalityCertificate(block) {
+		} else if !options.hasFinalityCertificate(block) {
 			offset++
 			continue
 		}
@@ -106,10 +105,8 @@ func isRecordOfBlock(record []byte, block *chain.Block) bool {
 	return encodeBlockRecord(&expected, block) == nil && len(record) == expected.Len() && bytes.Equal(record[blockHeaderBytes:], expected.Bytes()[blockHeaderBytes:])
 }
 
-// hasFinalityCertificate reads the finality files beside the directory of b. A gateway has none.
-func (b *Blocks) hasFinalityCertificate(block *chain.Block) bool {
-	files := FinalityFiles{directory: filepath.Join(filepath.Dir(b.directory), datadir.FinalityName)}
-	return files.Read(Range{block.Number(), block.Number()})[0].Block == chain.SummarizeBlock(block.SealEntry())
+func (o BlocksOptions) hasFinalityCertificate(block *chain.Block) bool {
+	return o.ReadProofs != nil && o.ReadProofs(block.Number()).Finality.Block == chain.SummarizeBlock(block.SealEntry())
 }
 
 // decodeLeadingBlock returns the block whose encoding starts data, or nil, and the bytes after it.

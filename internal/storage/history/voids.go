@@ -51,9 +51,3 @@ func (s VoidSet) Select(blocks Range) (selected VoidSet) {
 	}
 	return selected
 }
-
-// ReadVoidSet returns the set in the file at path, or the empty set if there is no such file.
-func ReadVoidSet(path string) (VoidSet, error) { return readCheckedFile[VoidSet](path) }
-
-// WriteFile replaces the file at path atomically.
-func (s VoidSet) WriteFile(path string) error { return writeCheckedFile(path, &s) }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,14 +47,14 @@ func listRangeFiles(directory, suffix string) (map[string]history.Range, error) 
 	return files, err
 }
 
-// migrateIndexFiles leaves a corrupt file as it is. The index then drops it like any other.
-func migrateIndexFiles(directory string, logger *slog.Logger) error {
+// convertIndexFiles leaves a corrupt file as it is. The index then drops it like any other.
+func (c *conversion) convertIndexFiles(directory string) error {
 	files, err := listRangeFiles(directory, indexSuffix)
 	if err != nil {
 		return err
 	}
 	for path, blocks := range files {
-		if err := migrateIndexFile(path, blocks, logger); err != nil && !errors.Is(err, errCorruptPage) {
+		if err := c.convertIndexFile(path, blocks); err != nil && !errors.Is(err, errCorruptPage) {
 			return err
 		}
 	}
@@ -69,7 +68,7 @@ type earlierIndexFile struct {
 	itemCount int64
 }
 
-func migrateIndexFile(path string, blocks history.Range, logger *slog.Logger) error {
+func (c *conversion) convertIndexFile(path string, blocks history.Range) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -83,12 +82,12 @@ func migrateIndexFile(path string, blocks history.Range, logger *slog.Logger) er
 	if !earlier.readFooter(info.Size()) {
 		return nil
 	}
-	logger.Info("converting an index file", "path", path)
+	c.Logger.Info("converting an index file", "path", path)
 	unverifiedHeight, err := earlier.findVersion1Height()
 	if err != nil {
 		return err
 	}
-	return diskio.WriteFile(path, func(output io.Writer) error {
+	return c.Disk.WriteFile(path, func(output io.Writer) error {
 		return history.EncodeRun(output, blocks, unverifiedHeight, earlier.readPages())
 	})
 }

@@ -187,7 +187,7 @@ func (e Evidence) importFinalChain(
 	verifier.SetChanges(plan.Changes)
 	store, err := archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: node.Genesis, GenesisAccountsFile: node.GenesisAccountsFile,
-		Logger: e.Logger, Verifier: verifier,
+		Logger: e.Logger, Verifier: verifier, EntriesDirectory: directory.EntriesPath(),
 	})
 	if err != nil {
 		return err

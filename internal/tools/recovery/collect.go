@@ -32,6 +32,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/storage/evidencefile"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/migration"
 )
 
 const (
@@ -202,33 +203,40 @@ func (c *collector) addSnapshot(paths []string) (err error) {
 
 // addArchive copies the blocks after Snapshot from an archive, with their certificates.
 func (c *collector) addArchive(archivePath string) error {
-	finality := history.InspectFinalityFiles(filepath.Join(archivePath, datadir.FinalityName))
-	err := c.addBlockFiles(archivePath, func(seal *chain.Entry) {
+	// A running producer moves proofs from the tail to its segments, so the tail is read first.
+	tail, err := history.OpenTail(archivePath, diskio.Disk{})
+	if err != nil {
+		return err
+	}
+	blocks, err := history.InspectBlocks(filepath.Join(archivePath, datadir.BlocksName), c.Logger)
+	if err != nil {
+		return err
+	}
+	segments, earlier := history.NewSegments(blocks, tail), migration.InspectEarlierProofs(archivePath, c.genesis)
+	readProofs := func(number uint64) history.BlockProofs {
+		current, currentErr := segments.ReadProofs(history.Range{First: number, Last: number})
+		unmigrated, err := earlier.Read(history.Range{First: number, Last: number})
+		if err := errors.Join(currentErr, err); err != nil {
+			c.Logger.Warn("certificates are left out", "block", number, "error", err)
+		}
+		return unmigrated[0].Merge(current[0])
+	}
+	err = c.addBlocks(blocks, func(seal *chain.Entry) {
 		c.Final = chain.MaxPosition(c.Final, seal.Position())
-		c.writer.AddFinalityCertificate(finality.Read(history.Range{First: seal.Block, Last: seal.Block})[0])
+		c.writer.AddFinalityCertificate(readProofs(seal.Block).Finality)
 	})
 	if err != nil {
 		return err
 	}
 	// The archive also has certificates of blocks that are not final.
-	certificatesPath := filepath.Join(archivePath, datadir.CertificatesName)
-	certificates := history.InspectCertificates(certificatesPath, len(c.genesis.BrokerKeys))
 	for number := c.Snapshot.Block + 1; number <= c.GreatestBlock && c.ctx.Err() == nil; number++ {
-		held, err := certificates.Read(number)
-		if err != nil {
-			c.Logger.Warn("certificates are left out", "block", number, "error", err)
-		}
-		c.writer.AddBlockCertificates(held)
+		c.writer.AddBlockCertificates(readProofs(number).Certificates)
 	}
 	return nil
 }
 
-// addBlockFiles copies the readable blocks after Snapshot, and passes the seal of each to handleSeal.
-func (c *collector) addBlockFiles(archivePath string, handleSeal func(*chain.Entry)) error {
-	blocks, err := history.InspectBlocks(filepath.Join(archivePath, datadir.BlocksName), c.Logger)
-	if err != nil {
-		return err
-	}
+// addBlocks copies the readable blocks after Snapshot, and passes the seal of each to handleSeal.
+func (c *collector) addBlocks(blocks *history.Blocks, handleSeal func(*chain.Entry)) error {
 	if coverage := blocks.GetCoverage(); len(coverage) > 0 {
 		c.OldestBlock = coverage[0].First
 	}
@@ -275,7 +283,11 @@ func (c *collector) addGateway(node *config.Node, directory *datadir.Directory) 
 			return fmt.Errorf("read the memory of the running gateway, which a restart would lose: %w", err)
 		}
 	}
-	return c.addBlockFiles(directory.StatePath(), func(*chain.Entry) {})
+	blocks, err := history.InspectBlocks(filepath.Join(directory.StatePath(), datadir.BlocksName), c.Logger)
+	if err != nil {
+		return err
+	}
+	return c.addBlocks(blocks, func(*chain.Entry) {})
 }
 
 func (c *collector) addGatewayMemory(node *config.Node) error {

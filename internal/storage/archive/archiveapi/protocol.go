@@ -52,6 +52,9 @@ const (
 	// RangeMethod answers with the blocks from From.Block to Height, or to the first one that the producer lacks. Each is
 	// its length in 4 big-endian bytes and its RLP. The answer has at least one block.
 	RangeMethod = "blocks"
+	// SegmentMethod answers with the output of EncodeSegmentHeader, and a segment of the blocks from From.Block to at
+	// most Height.
+	SegmentMethod = "segment"
 	// PaymentAtMethod answers with the PaymentLocation of the slot From, which must exist.
 	PaymentAtMethod = "payment-at"
 	// PageStartMethod answers with a chain.Slot. The From of its query is the end of the page.

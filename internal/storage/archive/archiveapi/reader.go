@@ -28,7 +28,7 @@ type Reader interface {
 	GetPaymentAt(ctx context.Context, slot chain.Slot) (*PaymentLocation, error)
 	// FindBlock returns the number of the block with hash, which may be above through.
 	FindBlock(ctx context.Context, hash common.Hash, through uint64) (number uint64, found bool, err error)
-	// FindPayment returns the payment with hash, which may be above through, or nil. It fails with
+	// FindPayment returns the payment with hash or that intent ID, which may be above through, or nil. It fails with
 	// chainview.ErrPaymentPruned or chainview.ErrPaymentMaybePruned rather than return nil for a pruned one.
 	FindPayment(ctx context.Context, hash common.Hash, through uint64) (*PaymentLocation, error)
 	// FindCertificate returns one certificate that proves the final payment with hash at slot, or none.

@@ -231,7 +231,7 @@ func (c *Client) FindBlockNumber(ctx context.Context, hash common.Hash, through 
 // FindPayment implements Reader.
 func (c *Client) FindPayment(ctx context.Context, hash common.Hash, through uint64) (*archiveapi.PaymentLocation, error) {
 	return lookUp(ctx, c, archiveapi.PaymentMethod, &archiveapi.Query{Hash: hash, Height: through}, func(location *archiveapi.PaymentLocation) bool {
-		return location == nil || location.Payment.Hash == hash
+		return location == nil || location.Payment.IsNamedBy(hash)
 	})
 }
 

@@ -37,6 +37,11 @@ var (
 	errExcluded   = errors.New("not asked, because it has sent no inventory")
 )
 
+// bulkMethods have answers that are too large to let a request run that has lost a race.
+var bulkMethods = []string{
+	archiveapi.SnapshotMethod, archiveapi.BlockMethod, archiveapi.RangeMethod, archiveapi.SegmentMethod,
+}
+
 // exclusionKey is set in a context whose requests to source fail at once.
 type exclusionKey struct{ source *producer }
 
@@ -234,7 +239,7 @@ func race(ctx context.Context, candidates []*producer, method string, arguments 
 			next, pending[source], hedge = next+1, cancel, time.After(hedgeDelay)
 			// Canceling a request closes its connection. Under a flood of lookups, which makes them slow and so
 			// hedged, each would cost the producer a TLS handshake. The timeouts still end a lookup that has lost.
-			if method != archiveapi.SnapshotMethod && method != archiveapi.BlockMethod && method != archiveapi.RangeMethod {
+			if !slices.Contains(bulkMethods, method) {
 				attemptCtx = context.WithoutCancel(attemptCtx)
 			}
 			go func() {

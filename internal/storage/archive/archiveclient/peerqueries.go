@@ -57,6 +57,20 @@ func (c *Client) ReadIndex(ctx context.Context, blocks history.Range, consume fu
 	return c.call(ctx, archiveapi.IndexMethod, &archiveapi.Query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last}, func(answer *response) error { return consume(answer) })
 }
 
+// ReadSegment passes to consume a producer's segment of the first of blocks, and another one if consume fails.
+func (c *Client) ReadSegment(
+	ctx context.Context, blocks history.Range, consume func(history.Range, io.Reader) error,
+) error {
+	arguments := &archiveapi.Query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last}
+	return c.call(ctx, archiveapi.SegmentMethod, arguments, func(answer *response) error {
+		received, err := archiveapi.ReadSegmentHeader(answer, blocks)
+		if err != nil {
+			return err
+		}
+		return consume(received, answer)
+	})
+}
+
 // UploadCertificates sends uploaded, which is newest first and not empty, to one endpoint. It returns the blocks that need not be sent again.
 func (c *Client) UploadCertificates(ctx context.Context, producerIndex int, uploaded []chain.BlockCertificates) ([]uint64, error) {
 	body := append(chain.MustEncodeRLP(uploaded[0].Block), chain.MustEncodeRLP(uploaded)...)

@@ -78,7 +78,9 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	mux.Handle(http.MethodPost+" "+archiveapi.PathPrefix+archiveapi.CompareMethod, NewComparisonHandler(store))
 	route(archiveapi.StatusMethod, server.serveStatus)
 	route(archiveapi.SnapshotMethod, server.serveSnapshot)
-	route(archiveapi.RangeMethod, server.serveRange(requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}))
+	ranges := requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}
+	route(archiveapi.RangeMethod, server.serveRange(ranges, server.writeBlocks))
+	route(archiveapi.SegmentMethod, server.serveRange(ranges, server.writeSegment))
 	route(archiveapi.IndexMethod, server.serveIndex)
 	route(archiveapi.BlockMethod, server.serveAnswer(blocks, server.readBlock))
 	// A peer takes a refused inventory for the loss of every block, so clients' lookups must not use up its budget.

@@ -26,6 +26,8 @@ type Store interface {
 	ReadEncodedBlock(number uint64) ([]byte, error)
 	// CopyBlocks writes the answer to RangeMethod, and calls afterBlock after each block.
 	CopyBlocks(body io.Writer, first, last uint64, afterBlock func(number uint64) error) error
+	// ExportSegment writes the answer to SegmentMethod.
+	ExportSegment(body io.Writer, blocks history.Range) error
 	// ExportIndex writes the answer to IndexMethod.
 	ExportIndex(body io.Writer, blocks history.Range) error
 	ReadSeal(number uint64) (*chain.Entry, error)

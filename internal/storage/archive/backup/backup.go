@@ -15,8 +15,8 @@ import (
 )
 
 // FormatVersion is the version of the backup stream: a tar of the manifest, the files, and a checksum.
-// Version 1 has no index files, and version 2 no finality files. Up to version 3, the block, certificate and finality
-// files have version 1.
+// Version 1 has no index files, and version 2 no finality files. Up to version 3, the proofs are in files of their own,
+// and not in segments.
 const FormatVersion = 4
 
 const (
@@ -77,19 +77,20 @@ func (w *Writer) addJSON(name string, value any) error {
 
 // Verify reads a whole backup, checks its chain and its checksum, and returns the height of its snapshot.
 func Verify(reader io.Reader, genesisHash common.Hash) (height uint64, err error) {
-	return readFiles(reader, genesisHash, func(_ string, contents io.Reader) error {
+	described, err := readFiles(reader, genesisHash, func(_ string, contents io.Reader) error {
 		_, err := io.Copy(io.Discard, contents)
 		return err
 	})
+	return described.Height, err
 }
 
-// readFiles calls consume with each file of the archive, and returns the height of the snapshot if the checksum matches.
-func readFiles(reader io.Reader, genesisHash common.Hash, consume func(name string, contents io.Reader) error) (uint64, error) {
+// readFiles calls consume with each file of the archive, and returns the manifest if the checksum matches.
+func readFiles(reader io.Reader, genesisHash common.Hash, consume func(name string, contents io.Reader) error) (manifest, error) {
 	var described *manifest
 	for stream, checksum := tar.NewReader(reader), crc32.NewIEEE(); ; {
 		header, err := stream.Next()
 		if err != nil {
-			return 0, fmt.Errorf("%w: the stream ends before %s: %w", ErrInvalid, checksumName, err)
+			return manifest{}, fmt.Errorf("%w: the stream ends before %s: %w", ErrInvalid, checksumName, err)
 		}
 		expectedChecksum := checksum.Sum32()
 		_, _ = io.WriteString(checksum, header.Name)
@@ -97,19 +98,19 @@ func readFiles(reader io.Reader, genesisHash common.Hash, consume func(name stri
 		switch {
 		case described == nil:
 			if described, err = readManifest(header.Name, contents, genesisHash); err != nil {
-				return 0, err
+				return manifest{}, err
 			}
 		case header.Name == checksumName:
 			var actual uint32
 			if err := readJSON(contents, &actual); err != nil || actual != expectedChecksum {
-				return 0, fmt.Errorf("%w: the checksum does not match the contents", ErrInvalid)
+				return manifest{}, fmt.Errorf("%w: the checksum does not match the contents", ErrInvalid)
 			}
-			return described.Height, nil
+			return *described, nil
 		default:
 			if err := consume(header.Name, contents); errors.Is(err, io.ErrUnexpectedEOF) {
-				return 0, fmt.Errorf("%w: the stream ends in %s", ErrInvalid, header.Name)
+				return manifest{}, fmt.Errorf("%w: the stream ends in %s", ErrInvalid, header.Name)
 			} else if err != nil {
-				return 0, err
+				return manifest{}, err
 			}
 		}
 	}

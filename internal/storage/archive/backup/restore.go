@@ -44,9 +44,9 @@ func Restore(ctx context.Context, reader io.Reader, dataDirectory string, node w
 	if err := directory.CheckEmpty(); err != nil {
 		return summary, err
 	}
-	snapshotHeight, err := readFiles(reader, genesis.ComputeHash(), func(name string, contents io.Reader) error { return extractFile(name, contents, target) })
+	described, err := readFiles(reader, genesis.ComputeHash(), func(name string, contents io.Reader) error { return extractFile(name, contents, target) })
 	if err == nil {
-		summary, err = truncateArchive(ctx, target, snapshotHeight, genesis)
+		summary, err = finishArchive(ctx, target, described, genesis)
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -62,58 +62,82 @@ func Restore(ctx context.Context, reader io.Reader, dataDirectory string, node w
 
 func extractFile(name string, contents io.Reader, target string) error {
 	subdirectory, fileName, _ := strings.Cut(name, "/")
-	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains([]string{datadir.SnapshotsName, datadir.BlocksName, datadir.CertificatesName, datadir.FinalityName, datadir.IndexName, datadir.PrunedIndexName}, subdirectory) {
+	knownNames := append([]string{datadir.SnapshotsName, datadir.BlocksName, datadir.IndexName, datadir.PrunedIndexName},
+		migration.EarlierDirectoryNames...)
+	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains(knownNames, subdirectory) {
 		return fmt.Errorf("%w: unexpected file %q", ErrInvalid, name)
 	}
 	if err := diskio.CreateDirectory(filepath.Join(target, subdirectory)); err != nil {
 		return err
 	}
-	return diskio.WriteFile(filepath.Join(target, subdirectory, fileName), func(file io.Writer) error {
+	filePath := filepath.Join(target, subdirectory, fileName)
+	err := diskio.WriteFile(filePath, func(file io.Writer) error {
 		_, err := io.Copy(file, contents)
 		return err
 	})
+	if blocks, isSegment := history.ParseRangeName(fileName, history.SegmentSuffix); isSegment && err == nil {
+		return verifySegmentFile(filePath, blocks)
+	}
+	return err
 }
 
-// truncateArchive ends every part of the archive in directory at the last block that a replay from the snapshot reaches.
-// Earlier releases copied the blocks, the index and the certificates of a growing chain one after the other.
-func truncateArchive(ctx context.Context, directory string, snapshotHeight uint64, genesis *chain.Genesis) (summary Summary, _ error) {
-	logger := slog.New(slog.DiscardHandler)
-	if err := migration.MigrateArchive(directory, logger); err != nil {
-		return summary, err
+func verifySegmentFile(path string, blocks history.Range) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
 	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	err = history.VerifySegment(file, info.Size(), blocks, func(*chain.Block, history.BlockProofs) error { return nil })
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrInvalid, filepath.Base(path), err)
+	}
+	return nil
+}
+
+// finishArchive makes the extracted files in directory an archive of the current format.
+func finishArchive(ctx context.Context, directory string, described manifest, genesis *chain.Genesis) (Summary, error) {
+	logger := slog.New(slog.DiscardHandler)
 	verifier, err := chain.NewVerifier(genesis)
 	if err != nil {
-		return summary, err
+		return Summary{}, err
 	}
-	blocks, err := history.OpenBlocks(filepath.Join(directory, datadir.BlocksName), verifier, logger)
+	if err := diskio.CreateDirectory(filepath.Join(directory, datadir.BlocksName)); err != nil {
+		return Summary{}, err
+	}
+	if described.FormatVersion < FormatVersion {
+		err = migration.MigrateBackup(ctx, described.Height, migration.Options{
+			Directory: directory, Genesis: genesis, Verifier: verifier, Logger: logger,
+		})
+	} else {
+		created, _ := history.OpenManifest(directory, diskio.Disk{}, history.Manifest{LacksProofs: true})
+		err = created.Save()
+	}
 	if err != nil {
-		return summary, err
+		return Summary{}, err
 	}
-	for summary.Height = snapshotHeight; ctx.Err() == nil; summary.Height++ {
-		if _, err := blocks.ReadUndecodedBlock(summary.Height + 1); errors.Is(err, history.ErrMissing) {
-			break
-		} else if err != nil {
-			return summary, err
-		}
+	return summarizeArchive(directory, described.Height, logger)
+}
+
+func summarizeArchive(directory string, snapshotHeight uint64, logger *slog.Logger) (Summary, error) {
+	blocks, err := history.InspectBlocks(filepath.Join(directory, datadir.BlocksName), logger)
+	if err != nil {
+		return Summary{}, err
 	}
 	known := blocks.GetCoverage()
-	if err := blocks.Truncate(summary.Height); err != nil {
-		return summary, err
+	height := max(snapshotHeight, known.GetHeight())
+	for _, name := range []string{datadir.IndexName, datadir.PrunedIndexName} {
+		index, err := history.OpenIndex(filepath.Join(directory, name), history.IndexOptions{Logger: logger})
+		if err != nil {
+			return Summary{}, err
+		}
+		known = known.Merge(index.GetCoverage())
+		if err := index.Close(); err != nil {
+			return Summary{}, err
+		}
 	}
-	index, err := history.OpenIndex(filepath.Join(directory, datadir.IndexName), history.NewLoad(), logger)
-	if err != nil {
-		return summary, err
-	}
-	defer index.Close()
-	prunedIndex, err := history.OpenPrunedIndex(filepath.Join(directory, datadir.PrunedIndexName), history.NewLoad(), logger)
-	if err != nil {
-		return summary, err
-	}
-	defer prunedIndex.Close()
-	certificates, err := history.OpenCertificates(filepath.Join(directory, datadir.CertificatesName), len(genesis.BrokerKeys))
-	if err != nil {
-		return summary, err
-	}
-	summary.MissingBlockCount = known.Merge(index.GetCoverage()).Merge(prunedIndex.GetCoverage()).CountMissing(1, summary.Height)
-	return summary, errors.Join(index.Truncate(ctx, summary.Height), prunedIndex.Truncate(ctx, summary.Height), certificates.Truncate(summary.Height))
+	return Summary{Height: height, MissingBlockCount: known.CountMissing(1, height)}, nil
 }

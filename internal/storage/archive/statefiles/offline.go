@@ -31,7 +31,7 @@ func (s *Files) ImportSnapshot(path string, height uint64) error {
 		return err
 	}
 	defer source.Close()
-	file, err := diskio.CreateUncachedPendingFile(s.snapshots.directory, diskio.BulkChunkBytes)
+	file, err := s.options.Disk.CreateUncachedPendingFile(s.snapshots.directory, diskio.BulkChunkBytes)
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (s *Files) isDownloadBetter(peer archiveapi.Status, height uint64) bool {
 func (s *Files) downloadState(ctx context.Context, minHeight uint64) (downloaded state, err error) {
 	start := time.Now()
 	err = s.options.Remote.ReadSnapshot(ctx, minHeight, func(body io.Reader) error {
-		file, fileErr := diskio.CreateUncachedPendingFile(s.snapshots.directory, diskio.BulkChunkBytes)
+		file, fileErr := s.options.Disk.CreateUncachedPendingFile(s.snapshots.directory, diskio.BulkChunkBytes)
 		if fileErr == nil {
 			defer file.Discard()
 		}

@@ -76,6 +76,9 @@ type Options struct {
 	NeedsSnapshot bool
 	// HandleDownload is called when a producer has downloaded the snapshot at height.
 	HandleDownload func(ctx context.Context, height uint64)
+	// ReadProofs is described at history.BlocksOptions.
+	ReadProofs func(number uint64) history.BlockProofs
+	Disk       diskio.Disk
 	// MinSnapshotCost and MinFastForwardCost replace their defaults unless they are 0.
 	MinSnapshotCost, MinFastForwardCost int64
 }
@@ -118,10 +121,13 @@ func (s *Files) open(options Options, snapshotCount int) error {
 	if info, err := os.Stat(options.GenesisAccountsFile); err == nil {
 		s.genesisBytes = info.Size()
 	}
-	if _, err = diskio.PrepareDirectory(options.Directory); err != nil {
+	if _, err = options.Disk.PrepareDirectory(options.Directory); err != nil {
 		return err
 	}
-	if s.Blocks, err = history.OpenBlocks(filepath.Join(options.Directory, datadir.BlocksName), verifier, options.Logger); err != nil {
+	s.Blocks, err = history.OpenBlocks(filepath.Join(options.Directory, datadir.BlocksName), history.BlocksOptions{
+		Verifier: verifier, Logger: options.Logger, Disk: options.Disk, ReadProofs: options.ReadProofs,
+	})
+	if err != nil {
 		return err
 	}
 	if s.snapshots, err = openSnapshotSet(filepath.Join(options.Directory, datadir.SnapshotsName), snapshotCount); err != nil {
@@ -190,7 +196,7 @@ func (s *Files) SaveSnapshotIfDue(ctx context.Context, source archiveapi.Snapsho
 // SaveSnapshot stores the live state.
 func (s *Files) SaveSnapshot(ctx context.Context, source archiveapi.SnapshotSource) error {
 	start, cost := time.Now(), s.replayCost.Load()
-	file, err := diskio.CreateUncachedPendingFile(s.snapshots.directory, diskio.ChunkBytes)
+	file, err := s.options.Disk.CreateUncachedPendingFile(s.snapshots.directory, diskio.ChunkBytes)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,17 @@
 package archive
 
 import (
+	"archive/tar"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
@@ -42,26 +49,77 @@ func newSurplusArchive(t *testing.T, indexName string) (directory string, restar
 		archivetest.WaitUntil(t, func() bool { return lost.prunedIndex.GetCoverage().Covers(1, surplusIndexHeight) })
 	}
 	lost.stop()
+	downgradeArchive(t, lost.chain, lost.options.Directory)
 	copyDirectory(indexName)
-	copyDirectory(datadir.CertificatesName)
+	copyDirectory(earlierCertificatesName)
 	return directory, archivetest.NewForkedChain(t, 300, surplusBackupHeight+1)
 }
 
 // runWithoutRepair runs use with a producer that leaves the surplus, as an earlier release does.
 func runWithoutRepair(t *testing.T, final *archivetest.Chain, options Options, use func(*testProducer)) {
-	path := filepath.Join(options.Directory, verifiedName)
-	require.NoError(t, os.WriteFile(path, nil, diskio.FileMode))
+	require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "verified"), nil, diskio.FileMode))
 	producer := startProducer(t, final, options)
 	use(producer)
 	producer.stop()
-	require.NoError(t, os.Remove(path))
+	downgradeArchive(t, final, options.Directory)
 }
 
-func (p *testProducer) waitUntilVerified() *testProducer {
-	archivetest.WaitUntil(p.t, func() bool { return !p.surplusRepair.isPending.Load() })
-	require.FileExists(p.t, p.getPath(verifiedName))
-	p.waitUntilComplete()
-	return p
+const earlierCertificatesName = "certificates"
+
+// downgradeArchive gives a stopped archive the layout of a release before 872b478: it has no manifest, and its attached
+// certificates are in a slot file.
+func downgradeArchive(t *testing.T, final *archivetest.Chain, directory string) {
+	const blockCount, slotHeaderBytes = 4096, 8
+	store := openStore(t, final, Options{Directory: directory})
+	proofs, err := store.segments.ReadProofs(history.Range{Last: blockCount - 1})
+	require.NoError(t, errors.Join(err, store.Close()))
+	var contents []byte
+	for _, held := range proofs[:400] {
+		slot := make([]byte, slotHeaderBytes+192*(len(final.Network.Brokers)+1))
+		if held.Certificates.Attached != nil {
+			length := copy(slot[slotHeaderBytes:], chain.MustEncodeRLP(held.Certificates.Attached))
+			binary.BigEndian.PutUint32(slot[4:], 1<<16|uint32(length))
+			binary.BigEndian.PutUint32(slot, diskio.ComputeChecksum(slot[4:]))
+		}
+		contents = append(contents, slot...)
+	}
+	path := filepath.Join(directory, earlierCertificatesName, "000000000000-000000004095.certificates")
+	require.NoError(t, errors.Join(diskio.CreateDirectory(filepath.Dir(path)), os.WriteFile(path, contents, diskio.FileMode)))
+	for _, name := range []string{history.ManifestName, history.TailName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	segmentPaths, err := filepath.Glob(filepath.Join(directory, datadir.BlocksName, "*"+history.SegmentSuffix))
+	require.NoError(t, err)
+	for _, path := range segmentPaths {
+		// A block file may have bytes after its table.
+		require.NoError(t, os.Rename(path, strings.TrimSuffix(path, history.SegmentSuffix)+".blocks"))
+	}
+}
+
+// earlierBackupWriter writes a backup of format version 2.
+type earlierBackupWriter struct {
+	t        *testing.T
+	tar      *tar.Writer
+	checksum hash.Hash32
+}
+
+func newEarlierBackupWriter(t *testing.T, output io.Writer, final *archivetest.Chain, height uint64) earlierBackupWriter {
+	writer := earlierBackupWriter{t, tar.NewWriter(output), crc32.NewIEEE()}
+	writer.addFile("manifest.json", fmt.Appendf(nil, `{"formatVersion": 2, "genesisHash": "%s", "height": %d}`,
+		final.Network.Genesis.ComputeHash(), height))
+	return writer
+}
+
+func (w earlierBackupWriter) addFile(name string, contents []byte) {
+	require.NoError(w.t, w.tar.WriteHeader(&tar.Header{Name: name, Size: int64(len(contents))}))
+	w.checksum.Write(append([]byte(name), contents...))
+	_, err := w.tar.Write(contents)
+	require.NoError(w.t, err)
+}
+
+func (w earlierBackupWriter) finish() {
+	w.addFile("checksum.json", fmt.Append(nil, w.checksum.Sum32()))
+	require.NoError(w.t, w.tar.Close())
 }
 
 func TestSurplusAboveTheNewestBlockIsDeleted(t *testing.T) {
@@ -70,7 +128,8 @@ func TestSurplusAboveTheNewestBlockIsDeleted(t *testing.T) {
 		t.Run(indexName, func(t *testing.T) {
 			t.Parallel()
 			directory, final := newSurplusArchive(t, indexName)
-			producer := startProducer(t, final, Options{Directory: directory}).waitUntilVerified().advance(30)
+			producer := startProducer(t, final, Options{Directory: directory}).advance(30)
+			producer.waitUntilComplete()
 			final.CheckReader(t, producer, 1, 30)
 		})
 	}
@@ -87,8 +146,9 @@ func TestSurplusBelowTheNewestBlockIsRepaired(t *testing.T) {
 				runWithoutRepair(t, final, Options{Directory: directory}, func(earlier *testProducer) { earlier.advance(height) })
 				// The certificates that the surplus displaced are lost, unless a peer has them.
 				peer := startProducer(t, final, Options{}).advance(height)
-				producer := startProducer(t, final, Options{Directory: directory, Remote: newClient(final, peer.endpoint)}).waitUntilVerified()
-				require.NoError(t, producer.copyBetterCertificates(t.Context(), diskio.NewPacer(scrubBytesPerSecond, 1)))
+				producer := startProducer(t, final, Options{Directory: directory, Remote: newClient(final, peer.endpoint)})
+				producer.waitUntilComplete()
+				require.NoError(t, producer.copyBetterCertificates(t.Context(), producer.load.NewScrubPacer(1)))
 				producer.stop()
 
 				producer = startProducer(t, final, Options{Directory: directory}).advance(150)
@@ -106,13 +166,15 @@ func TestSurplusCertificatesOfAPeerAreNotCopied(t *testing.T) {
 		uncertified := *final
 		uncertified.Certificates = nil
 		producer := startProducer(t, &uncertified, Options{Remote: newClient(final, peer.advance(30).endpoint)}).advance(30)
-		require.NoError(t, producer.copyBetterCertificates(t.Context(), diskio.NewPacer(scrubBytesPerSecond, 1)))
+		require.NoError(t, producer.copyBetterCertificates(t.Context(), producer.load.NewScrubPacer(1)))
+		replaced := openWithoutHistory(t, peer, 0, peer.endpoint)
+		require.NoError(t, replaced.fillGap(t.Context(), history.Range{First: 1, Last: 30}))
 		for _, block := range final.Blocks[1:31] {
-			stored, err := producer.certificates.Read(block.Number())
-			require.NoError(t, err)
-			for _, copied := range []*chain.Certificate{stored.Attached, producer.copyCertificates(t.Context(), block).Attached} {
-				if copied != nil || block.Number() <= surplusBackupHeight {
-					require.Equal(t, final.Certificates[block.Number()], copied)
+			for _, store := range []*Store{producer.Store, replaced} {
+				stored, err := store.segments.ReadCertificates(block.Number())
+				require.NoError(t, err)
+				if stored.Attached != nil || block.Number() <= surplusBackupHeight {
+					require.Equal(t, final.Certificates[block.Number()], stored.Attached)
 				}
 			}
 		}
@@ -129,7 +191,11 @@ func TestCertificatesOfStoredEntriesAreNoSurplus(t *testing.T) {
 	runWithoutRepair(t, final, Options{Directory: directory}, func(earlier *testProducer) {
 		earlier.advance(open.Number() - 1).PutCertificates(chain.BlockCertificates{Block: open.Number(), Attached: final.Certificates[open.Number()]})
 	})
-	held, err := restoreProducer(t, final, Options{Directory: directory}, StoredEntries{Entries: open.Entries}).certificates.Read(open.Number())
+	options := Options{Directory: directory, EntriesDirectory: t.TempDir()}
+	entries, _, err := entrystore.Open(options.EntriesDirectory, entrystore.Options{SegmentBytes: 64 << 10})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(entries.Write(open.Entries, nil), entries.Close()))
+	held, err := restoreProducer(t, final, options, StoredEntries{Entries: open.Entries}).segments.ReadCertificates(open.Number())
 	require.NoError(t, err)
 	require.Equal(t, final.Certificates[open.Number()], held.Attached)
 }
@@ -146,7 +212,8 @@ func TestPaymentThatWasPrunedUnderASurplusIsNotDenied(t *testing.T) {
 		archivetest.WaitUntil(t, func() bool { return !earlier.blocks.GetCoverage().Covers(surplusBackupHeight+1, surplusBackupHeight+1) })
 	})
 	convertIndexToVersion1(t, directory)
-	producer := startProducer(t, final, options).waitUntilVerified()
+	producer := startProducer(t, final, options)
+	producer.waitUntilComplete()
 	// A replaced producer copies the pruned index, and must not trust it either.
 	replaced := startProducer(t, final, Options{RetentionBlocks: 5, Remote: newClient(final, producer.endpoint)})
 	replaced.waitForHistory()
@@ -195,6 +262,7 @@ func convertIndexToVersion1(t *testing.T, directory string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*index", "*.index"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, history.ManifestName)))
 	for _, path := range paths {
 		contents, err := os.ReadFile(path)
 		require.NoError(t, err)

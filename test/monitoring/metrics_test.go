@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,7 +120,7 @@ func TestEveryAlertHasARuleTestAndARunbookEntry(t *testing.T) {
 	}
 	alerts := listNames(`- alert: (\w+)`, "deploy/alerts.yml")
 	require.NotEmpty(t, alerts)
-	assert.ElementsMatch(t, alerts, listNames(`- alertname: (\w+)`, "deploy/alerts_test.yml"))
+	assert.ElementsMatch(t, alerts, slices.Compact(listNames(`- alertname: (\w+)`, "deploy/alerts_test.yml")))
 	assert.ElementsMatch(t, alerts, listNames(`### (Zanzibar\w+)`, "docs/runbook.md"))
 }
 

@@ -48,6 +48,7 @@ func TestStockClients(t *testing.T) {
 	buildScripts(t)
 	cluster := startCluster(t)
 	t.Run("healthy", func(t *testing.T) { cluster.runClients(t, false, func() {}) })
+	t.Run("payment types", cluster.testPaymentTypes)
 	t.Run("separate purchases", cluster.testSeparatePurchases)
 	t.Run("copies at all gateways", cluster.testCopiesAtAllGateways)
 	t.Run("starting gateway", cluster.testStartingGateway)

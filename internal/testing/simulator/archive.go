@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -83,8 +85,8 @@ func (c *cluster) findFinalPayment(client *node, hash common.Hash, through uint6
 	if server == nil {
 		return nil, duration, chainview.ErrUnavailable
 	}
-	p := c.clients.byHash[hash]
-	if !p.isFinal() || p.finalSlot.Block > through {
+	p := cmp.Or(c.clients.byHash[hash], c.history.paymentTypes.byIntentID[hash])
+	if p == nil || !p.isFinal() || p.finalSlot.Block > through {
 		return nil, duration, nil
 	}
 	seal := c.history.blocks[p.finalSlot.Block].SealEntry().Seal()
@@ -105,5 +107,14 @@ func (c *cluster) buildLedger(height uint64) (*ledger.Ledger, *chain.Entry) {
 		}
 	}
 	state.Release(state.Checkpoint())
+	if c.hasPaymentTypes {
+		// A snapshot orders the records in another way, and rebuilds their indexes.
+		var snapshot bytes.Buffer
+		if err := state.WriteSnapshot(&snapshot, c.history.blocks[height].SealEntry(), state.Checkpoint()); err != nil {
+			panic(err)
+		}
+		loaded, _, err := ledger.ReadSnapshot(&snapshot, c.genesis)
+		state = must(loaded, err)
+	}
 	return state, c.history.blocks[height].SealEntry()
 }

@@ -18,6 +18,9 @@ func (c *cluster) checkAccounts(f *follower, view *chainview.View) {
 		}
 		payments := batch.Payments()
 		last := &payments[len(payments)-1]
+		if !last.UsesAccountNonce() {
+			continue
+		}
 		account, err := f.machine.Replica().GetAccount(last.Sender, entry.Position())
 		// Only a sealer that has reverted the batch, or has finalized another fork, may lack its state.
 		isLost := f.node.sealer != nil && entry != view.Final && !f.node.sealer.accounts.Contains(batch.Position())

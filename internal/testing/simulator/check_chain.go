@@ -136,6 +136,7 @@ func (c *cluster) checkFinalBlock(block *chain.Block) {
 			c.fail(CheckOutcome, "payment %s is final at %v and at %v", p, p.finalSlot, slot)
 		}
 		p.finalSlot, p.resolvedAt = slot, c.now
+		c.checkFinalEffects(p, content, seal.Header.Time)
 		accumulator.Add(content.ComputeLeaf())
 	}
 	for _, entry := range block.Entries {
@@ -148,10 +149,12 @@ func (c *cluster) checkFinalBlock(block *chain.Block) {
 		for _, notice := range entry.Notices() {
 			if p := c.clients.byHash[notice.Hash]; notice.Rejection != "" && !p.isRejected {
 				p.isRejected, p.resolvedAt = true, c.now
+				p.rejection = notice.Rejection
 				h.rejectionCount++
 			}
 		}
 	}
+	c.checkSupplies()
 	var supply uint256.Int
 	for index := range h.finalState.AccountCount() {
 		_, account := h.finalState.GetAccountByIndex(index)

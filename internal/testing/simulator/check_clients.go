@@ -229,6 +229,7 @@ func (c *cluster) isOutcomeDue(p *payment) bool {
 // checkOutcome is I6 at the end of a run, and compares each refusal with what happened afterwards.
 func (c *cluster) checkOutcome(p *payment) {
 	c.checkRepeatMarks(p)
+	c.checkIntentAnswers(p)
 	isAlwaysRefused := !slices.ContainsFunc(p.calls, func(made *call) bool { return !made.isRefused() })
 	isSealedInTime := func(batch *entryRecord) bool {
 		return c.history.hasSeal(batch, func(seal *entryRecord) bool {

@@ -57,6 +57,8 @@ type payment struct {
 	batches    []*entryRecord
 	finalSlot  chain.Slot
 	isRejected bool
+	// rejection is the reason in the first final rejection notice.
+	rejection string
 	// acceptedAt is the time of the first call or status that reported acceptance, and resolvedAt that of the outcome.
 	acceptedAt, resolvedAt time.Duration
 	// hasProvisionalReceipt is set once a call has ended with one. That is no acceptance.
@@ -112,6 +114,9 @@ func (c *cluster) createWallets() *ledger.Ledger {
 			panic(err)
 		}
 	}
+	if c.hasPaymentTypes {
+		c.genesis.Authority = c.clients.wallets[0].address
+	}
 	lattice := commitment.ComputeLattice(state)
 	c.genesis.State, c.genesis.TotalSupply = lattice[:], state.GetTotalSupply()
 	return state
@@ -161,7 +166,9 @@ func (c *cluster) generateLoad() {
 		return
 	}
 	sender := drawElement(c.random, c.clients.wallets...)
-	if !c.drawPercent(c.irregularPercent) || len(c.clients.payments) == 0 {
+	if c.hasPaymentTypes && !c.hasOnlyPlainLoad && c.drawPercent(paymentTypesPercent) {
+		c.submitPaymentType(sender)
+	} else if !c.drawPercent(c.irregularPercent) || len(c.clients.payments) == 0 {
 		c.submitAnywhere(c.newTransfer(sender, 0))
 	} else {
 		c.submitIrregular(sender)
@@ -290,7 +297,7 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 
 // releaseNonce lets the sender reuse the nonce of a payment that did not enter the chain.
 func (p *payment) releaseNonce() {
-	if p.acceptedAt == 0 && len(p.batches) == 0 {
+	if p.acceptedAt == 0 && len(p.batches) == 0 && p.UsesAccountNonce() {
 		p.sender.nextNonce = min(p.sender.nextNonce, p.Nonce)
 	}
 }

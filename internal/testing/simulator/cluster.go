@@ -49,6 +49,8 @@ type settings struct {
 	paymentPeriod    time.Duration
 	irregularPercent int
 	walletCount      int
+	// hasPaymentTypes makes the first wallet the authority. Unless hasOnlyPlainLoad is set, the load has all types.
+	hasPaymentTypes, hasOnlyPlainLoad bool
 	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
 	paymentWeight int
 	// changeCount is the number of configuration changes. With 0, signatures are constants unless hasRealSignatures.

@@ -16,7 +16,7 @@ const (
 
 // GetProducerCount returns the number of producers in the run of seed.
 func GetProducerCount(seed uint64) int {
-	if seed >= FirstFiveProducerSeed {
+	if seed%FirstPaymentTypesSeed >= FirstFiveProducerSeed {
 		return maxProducerCount
 	}
 	return defaultProducerCount

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -42,6 +43,7 @@ type history struct {
 	finalAt []time.Duration
 	// finalState is the state after the last of blocks.
 	genesisLedger, finalState *ledger.Ledger
+	paymentTypes              paymentTypesRecord
 	// committed is the greatest position that any producer has called committed.
 	committed chain.Position
 	// shownCommitted and shownHeight are the newest committed entry and final block in any view.
@@ -69,6 +71,7 @@ func (c *cluster) initializeHistory(state *ledger.Ledger) {
 		entries: map[common.Hash]*entryRecord{seal.Hash: {Entry: seal}}, seals: map[uint64][]*entryRecord{},
 		blocks: []*chain.Block{{Entries: []*chain.Entry{seal}}}, finalAt: []time.Duration{0},
 		genesisLedger: state, finalState: state.Clone(),
+		paymentTypes: paymentTypesRecord{map[common.Hash]*payment{}, map[common.Address]bool{}, map[[2]common.Hash]uint64{}},
 	}
 }
 
@@ -193,6 +196,9 @@ func (c *cluster) recordEntry(entry *chain.Entry) {
 		h.openCount++
 	}
 	for _, content := range chain.IteratePayments([]*chain.Entry{entry}) {
+		if rule.IsExpiry(content) && c.clients.byHash[content.Hash] == nil {
+			c.clients.byHash[content.Hash] = &payment{Payment: content}
+		}
 		p := c.clients.byHash[content.Hash]
 		p.batches = append(p.batches, record)
 	}

@@ -7,6 +7,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -82,16 +83,17 @@ type Result struct {
 	WorstSealGap time.Duration
 }
 
-// Run runs the random faults and workload of seed.
-func Run(seed uint64, tracer Tracer) Result {
-	random := rand.New(rand.NewPCG(seed, 0x5eed))
+// Run runs the random faults and workload of fullSeed.
+func Run(fullSeed uint64, tracer Tracer) Result {
+	random := rand.New(rand.NewPCG(fullSeed, 0x5eed))
+	seed, hasPaymentTypes := fullSeed%FirstPaymentTypesSeed, fullSeed >= FirstPaymentTypesSeed
 	producerCount := GetProducerCount(seed)
 	if seed >= FirstRecoverySeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerRecoverySeed {
-		return runDisaster(random, producerCount, tracer).buildResult(seed)
+		return runDisaster(random, producerCount, hasPaymentTypes, tracer).buildResult(fullSeed)
 	}
 	parameters := settings{
-		producerCount: producerCount,
-		gatewayCount:  drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
+		producerCount: producerCount, hasPaymentTypes: hasPaymentTypes,
+		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
 		limits:          replica.Limits{WindowBytes: drawElement(random, 1, replica.DefaultLimits.WindowBytes), StepPaymentCount: drawElement(random, 1, 1, 100)},
 		linkDelay:       drawElement(random, 50*time.Microsecond, 250*time.Microsecond, 2*time.Millisecond),
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
@@ -144,7 +146,7 @@ func Run(seed uint64, tracer Tracer) Result {
 		c.waitForFinalHeight(lastChangeHeight)
 		c.finish()
 	}
-	return c.buildResult(seed)
+	return c.buildResult(fullSeed)
 }
 
 func (c *cluster) buildResult(seed uint64) Result {
@@ -245,7 +247,7 @@ func (c *cluster) requireRecovery() {
 func (c *cluster) finish() {
 	c.requireRecovery()
 	c.clients.isStopped = true
-	c.require(CheckOutcome, outcomeTimeout, c.findUnresolved)
+	c.require(CheckOutcome, outcomeTimeout, func() string { return cmp.Or(c.findUnresolved(), c.findOpenHold()) })
 	if c.violation == nil {
 		c.checkCertifiedBatches()
 		for _, p := range c.clients.payments {

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -69,7 +71,7 @@ func (a *Auditor) GetReport() Report {
 	}
 }
 
-// CheckState recomputes the state root and the total supply from every account. CheckBlock derives
+// CheckState recomputes the state root and the supply of each asset from every account and record. CheckBlock derives
 // both from a block's changes alone.
 func (a *Auditor) CheckState() error {
 	if commitment.ComputeLattice(a.accounts) != a.parentSeal.Seal().State {
@@ -83,6 +85,10 @@ func (a *Auditor) CheckState() error {
 	if total.Cmp(a.genesis.TotalSupply.ToBig()) != 0 {
 		return fmt.Errorf("%w: the balances after block %d add up to %s, expected the total supply of %s",
 			ErrInvalidChain, a.parentSeal.Block, total, a.genesis.TotalSupply.Dec())
+	}
+	held, _ := a.accounts.GetAccount(contract.HoldsAddress, a.accounts.Checkpoint())
+	if err := rule.CheckSupplies(a.accounts.Records(), held.Balance); err != nil {
+		return fmt.Errorf("%w: after block %d, %w", ErrInvalidChain, a.parentSeal.Block, err)
 	}
 	return nil
 }
@@ -145,16 +151,31 @@ func (a *Auditor) replay(block *chain.Block) error {
 			a.roots.Add(entry, a.accounts.GetChanges(before, after))
 		}
 	}
-	blockEnd, netChange := a.accounts.Checkpoint(), new(big.Int)
-	for _, change := range a.accounts.GetChanges(blockStart, blockEnd) {
-		netChange.Add(netChange, change.After.Balance.ToBig()).Sub(netChange, change.Before.Balance.ToBig())
-	}
-	if netChange.Sign() != 0 {
-		return fmt.Errorf("the sum of all balances changes by %s", netChange)
+	blockEnd := a.accounts.Checkpoint()
+	if err := checkConservation(a.accounts.GetChanges(blockStart, blockEnd)); err != nil {
+		return err
 	}
 	a.accounts.Release(blockEnd)
 	a.signatures.SetChanges(a.accounts.GetSchedule().Changes)
 	return nil
+}
+
+// checkConservation checks that the changes of a block create and destroy no asset, except by its issuer's orders.
+func checkConservation(changes []ledger.Change) error {
+	var supplies rule.SupplyChanges
+	netChange := new(big.Int)
+	for index := range changes {
+		change := &changes[index]
+		if key, isRecord := change.GetKey(); isRecord {
+			supplies.AddChange(&key, &change.Before.Balance, &change.After.Balance)
+		} else {
+			netChange.Add(netChange, change.After.Balance.ToBig()).Sub(netChange, change.Before.Balance.ToBig())
+		}
+	}
+	if netChange.Sign() != 0 {
+		return fmt.Errorf("the sum of all balances changes by %s", netChange)
+	}
+	return supplies.Check()
 }
 
 // checkEntries checks the links, epochs, totals and sizes in the entry headers.
@@ -210,18 +231,19 @@ func (a *Auditor) checkSignatures(block *chain.Block) error {
 	return group.Wait()
 }
 
-// CheckSenders checks that each of the payments of a batch is valid, and signed by the sender that the batch names.
+// CheckSenders checks that each of the payments of a batch is valid, and signed by the sender and the fee payer
+// that the batch names. Nobody signs the expiry of a hold, whose every byte the rule checks.
 func CheckSenders(genesis *chain.Genesis, payments []chain.Payment) error {
 	for _, recorded := range payments {
-		payment, err := chain.ParsePayment(genesis, recorded.Raw)
+		if rule.IsExpiry(&recorded) {
+			continue
+		}
+		_, err := chain.ParsePayment(genesis, recorded.Raw)
 		if err == nil {
-			err = payment.RecoverSender(genesis.ChainID)
+			err = recorded.CheckSigners(genesis.ChainID)
 		}
 		if err != nil {
 			return fmt.Errorf("payment %s: %w", recorded.Hash, err)
-		}
-		if payment.Sender != recorded.Sender {
-			return fmt.Errorf("payment %s is signed by %s, but debits %s", recorded.Hash, payment.Sender, recorded.Sender)
 		}
 	}
 	return nil
@@ -245,6 +267,7 @@ func (a *Auditor) checkSeal(block *chain.Block) error {
 		{"parentHash", sealed.Header.ParentHash[:], expected.Header.ParentHash[:]},
 		{"transactionsRoot", sealed.Header.TxHash[:], expected.Header.TxHash[:]},
 		{"receiptsRoot", sealed.Header.ReceiptHash[:], expected.Header.ReceiptHash[:]},
+		{"logsBloom", sealed.Header.Bloom[:], expected.Header.Bloom[:]},
 		{"stateRoot", sealed.Header.Root[:], expected.Header.Root[:]},
 		{"state lattice hash", sealed.State.StateRoot().Bytes(), expected.Header.Root[:]},
 		{"extraData (producer and void mark)", sealed.Header.Extra, expected.Header.Extra},

@@ -46,9 +46,7 @@ func (s finalState) GetRecord(key effects.Key) effects.Record {
 
 // estimateUnixTime returns what a wallet's clock shows.
 func (c *cluster) estimateUnixTime() uint64 {
-	h := &c.history
-	height := max(h.getFinalHeight(), 1) - 1
-	return h.blocks[h.getFinalHeight()].SealEntry().Seal().Header.Time + uint64((c.now-h.finalAt[height])/time.Second)
+	return uint64((simulatedEpoch + c.now) / time.Second)
 }
 
 func newCall(to common.Address, of *abi.ABI, function string, arguments ...any) envelope.Call {

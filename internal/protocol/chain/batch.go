@@ -156,6 +156,8 @@ type batchRecord struct {
 	// type.
 	effects *effects.Effects
 	fields  transactionFields
+	// buffer, unless it is nil, is the memory into which decode reads the effects.
+	buffer *effects.Effects
 }
 
 // decode fills the zero record r from the first record of body, and returns the other records.
@@ -188,8 +190,11 @@ func (r *batchRecord) decodeEffects(encoded []byte) (rest []byte, err error) {
 	if end > len(encoded) {
 		return nil, fmt.Errorf("the effects need %d bytes, %d remain", end, len(encoded))
 	}
-	r.effects, err = effects.Decode(encoded[recordLengthBytes:end], *r.sender, len(r.raw))
-	return encoded[end:], err
+	r.effects = r.buffer
+	if r.effects == nil {
+		r.effects = new(effects.Effects)
+	}
+	return encoded[end:], r.effects.Decode(encoded[recordLengthBytes:end], *r.sender, len(r.raw))
 }
 
 func (r *batchRecord) getGasUsed() uint64 {

@@ -125,6 +125,8 @@ func (e *Entry) locateRecords() (*RecordTable, error) {
 func (t *RecordTable) addRun(run Run, offset int, gasUsed uint64) (uint64, error) {
 	t.runs = append(t.runs, tableRun{origin: run.Origin, firstIndex: run.FirstIndex, firstRow: len(t.rows)})
 	records, end := run.Records, offset+len(run.Records)
+	// buffer is the memory of the effects of the last payment that has any.
+	var buffer *effects.Effects
 	for number := range run.Count {
 		t.rows = append(t.rows, recordRow{offset: uint32(end - len(records))})
 		row := &t.rows[len(t.rows)-1]
@@ -132,13 +134,14 @@ func (t *RecordTable) addRun(run Run, offset int, gasUsed uint64) (uint64, error
 			gasUsed += params.TxGas
 			records = records[recordBytes:]
 		} else {
-			var record batchRecord
+			record := batchRecord{buffer: buffer}
 			rest, err := record.decode(&t.header, records)
 			if err != nil {
 				return 0, fmt.Errorf("payment %d: %w", run.FirstIndex+number, err)
 			}
 			if record.effects != nil {
 				t.addEffectRow(len(t.rows)-1, record.effects)
+				buffer = record.effects
 			}
 			gasUsed += record.getGasUsed()
 			records = rest
@@ -179,6 +182,9 @@ func (t *RecordTable) Block() uint64 { return t.header.Block }
 
 // Hashes returns the hash of each row's payment. The caller must not modify them.
 func (t *RecordTable) Hashes() []common.Hash { return t.hashes }
+
+// ListEffectRows returns the rows whose payments have Effects. The caller must not modify them.
+func (t *RecordTable) ListEffectRows() []int { return t.effectRows }
 
 // ListIntents returns each Payment.GetIntentID, and the row of its payment. The caller must not modify them.
 func (t *RecordTable) ListIntents() (ids []common.Hash, rows []int) { return t.intentIDs, t.intentRows }
@@ -242,14 +248,28 @@ func (t *RecordTable) GetEffects(row int, buffer *effects.Effects) *effects.Effe
 	return buffer
 }
 
-// Decode sets payment to that of a row, as Entry.Payments has it. It panics if a producer has signed a batch with a
-// transaction that it could not have executed: see locateBareTransfer.
-func (t *RecordTable) Decode(row int, payment *Payment) {
-	var record batchRecord
+// DecodeEffects sets buffer to the effects of a row. Unlike GetEffects, it uses the memory of buffer for any payment.
+func (t *RecordTable) DecodeEffects(row int, buffer *effects.Effects) {
+	if length := t.encoded[t.rows[row].offset+common.AddressLength:]; binary.BigEndian.Uint32(length) < hasEffectsFlag {
+		t.GetEffects(row, buffer)
+		return
+	}
+	t.decodeRecord(row, &batchRecord{buffer: buffer})
+}
+
+// decodeRecord panics if a producer has signed a batch with a transaction that it could not have executed: see
+// locateBareTransfer.
+func (t *RecordTable) decodeRecord(row int, record *batchRecord) {
 	_, err := record.decode(&t.header, t.encoded[t.rows[row].offset:])
 	if err != nil {
 		panic(fmt.Errorf("%w: payment %d of block %d: %w", ErrMalformedEntry, t.GetIndex(row), t.header.Block, err))
 	}
+}
+
+// Decode sets payment to that of a row, as Entry.Payments has it.
+func (t *RecordTable) Decode(row int, payment *Payment) {
+	var record batchRecord
+	t.decodeRecord(row, &record)
 	record.fillPayment(payment)
 	payment.Hash = t.hashes[row]
 	payment.CumulativeGasUsed = t.rows[row].cumulativeGasUsed

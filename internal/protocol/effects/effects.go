@@ -104,7 +104,10 @@ func (e *Effects) AppendTransfersJSON(buffer, signed []byte, isOwn func(common.A
 }
 
 // IsNative reports whether the transfer moves the native asset.
-func (t *Transfer) IsNative() bool { return t.Asset == common.Address{} }
+func (t *Transfer) IsNative() bool {
+	// The compiler would call the runtime to compare 20 bytes.
+	return [16]byte(t.Asset[:]) == [16]byte{} && [4]byte(t.Asset[16:]) == [4]byte{}
+}
 
 // GetBytes returns the part of signed, the transaction of the span, that s locates. It is nil for an empty span.
 func (s Span) GetBytes(signed []byte) []byte {

@@ -208,47 +208,58 @@ func (r *decoder) readValue(value *uint256.Int) {
 	value.SetBytes(r.readBytes(int(r.readVarint("the length of a value", maxValueBytes))))
 }
 
-// makeList reads the length of a list, which the remaining bytes bound, and returns that many zero elements or nil.
-func makeList[Element any](r *decoder, name string, minElementBytes int) []Element {
-	count := r.readVarint(name, uint64(len(r.remaining)/minElementBytes))
-	if count == 0 {
-		return nil
+// resizeList reads the length of a list, which the remaining bytes bound, and returns that many zero elements in the
+// memory of list, if they fit.
+func resizeList[Element any](r *decoder, list []Element, name string, minElementBytes int) []Element {
+	count := int(r.readVarint(name, uint64(len(r.remaining)/minElementBytes)))
+	if count > cap(list) {
+		return make([]Element, count)
 	}
-	return make([]Element, count)
+	clear(list[:count])
+	return list[:count]
 }
 
 // Decode returns the effects of a payment of sender whose signed transaction has signedBytes bytes. They share no
 // memory with data.
 func Decode(data []byte, sender common.Address, signedBytes int) (*Effects, error) {
-	if len(data) > MaxEncodedBytes {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrMalformed, len(data), MaxEncodedBytes)
-	}
-	reader := decoder{remaining: data}
-	result := &Effects{Sender: sender, FeePayer: sender}
-	flags := reader.readVarint("the flags", allEffectsFlags)
-	result.GasUsed = reader.readVarint("gasUsed", math.MaxUint64)
-	result.NextNonce = reader.readVarint("nextNonce", math.MaxUint64)
-	result.FirstLogIndex = uint32(reader.readVarint("firstLogIndex", math.MaxUint32))
-	if flags&hasFeePayer != 0 {
-		reader.readInto(result.FeePayer[:])
-	}
-	if flags&hasIntentID != 0 {
-		reader.readInto(result.IntentID[:])
-	}
-	reader.readTransfers(result, uint64(signedBytes))
-	reader.readWrites(result)
-	reader.readEvents(result)
-	if len(reader.remaining) > 0 {
-		reader.recordError("%d bytes follow the events", len(reader.remaining))
-	}
-	if reader.err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, reader.err)
+	result := new(Effects)
+	if err := result.Decode(data, sender, signedBytes); err != nil {
+		return nil, err
 	}
 	return result, nil
 }
 
+// Decode replaces e with the result of the function Decode, in the memory of its lists.
+func (e *Effects) Decode(data []byte, sender common.Address, signedBytes int) error {
+	if len(data) > MaxEncodedBytes {
+		return fmt.Errorf("%w: %d bytes, limit %d", ErrMalformed, len(data), MaxEncodedBytes)
+	}
+	reader := decoder{remaining: data}
+	*e = Effects{Sender: sender, FeePayer: sender, Transfers: e.Transfers, Writes: e.Writes, Events: e.Events}
+	flags := reader.readVarint("the flags", allEffectsFlags)
+	e.GasUsed = reader.readVarint("gasUsed", math.MaxUint64)
+	e.NextNonce = reader.readVarint("nextNonce", math.MaxUint64)
+	e.FirstLogIndex = uint32(reader.readVarint("firstLogIndex", math.MaxUint32))
+	if flags&hasFeePayer != 0 {
+		reader.readInto(e.FeePayer[:])
+	}
+	if flags&hasIntentID != 0 {
+		reader.readInto(e.IntentID[:])
+	}
+	reader.readTransfers(e, uint64(signedBytes))
+	reader.readWrites(e)
+	reader.readEvents(e)
+	if len(reader.remaining) > 0 {
+		reader.recordError("%d bytes follow the events", len(reader.remaining))
+	}
+	if reader.err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, reader.err)
+	}
+	return nil
+}
+
 func (r *decoder) readTransfers(result *Effects, signedBytes uint64) {
-	result.Transfers = makeList[Transfer](r, "the transfer count", minTransferBytes)
+	result.Transfers = resizeList(r, result.Transfers, "the transfer count", minTransferBytes)
 	var asset common.Address
 	for index := range result.Transfers {
 		transfer := &result.Transfers[index]
@@ -272,7 +283,7 @@ func (r *decoder) readTransfers(result *Effects, signedBytes uint64) {
 }
 
 func (r *decoder) readWrites(result *Effects) {
-	result.Writes = makeList[Write](r, "the write count", minWriteBytes)
+	result.Writes = resizeList(r, result.Writes, "the write count", minWriteBytes)
 	for index := range result.Writes {
 		write := &result.Writes[index]
 		r.readInto(write.Key[:])
@@ -285,7 +296,7 @@ func (r *decoder) readWrites(result *Effects) {
 }
 
 func (r *decoder) readEvents(result *Effects) {
-	result.Events = makeList[Event](r, "the event count", minEventBytes)
+	result.Events = resizeList(r, result.Events, "the event count", minEventBytes)
 	for index := range result.Events {
 		event := &result.Events[index]
 		event.TransferCount = uint32(r.readVarint("the position of an event", uint64(len(result.Transfers))))

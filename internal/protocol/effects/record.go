@@ -1,7 +1,6 @@
 package effects
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,7 +95,7 @@ func GetAssetAddress(number uint32) (address common.Address) {
 
 // GetAssetNumber is the inverse of GetAssetAddress. It returns 0 for an address that no asset can have.
 func GetAssetNumber(address *common.Address) uint32 {
-	if !bytes.HasPrefix(address[:], assetPrefix[:]) {
+	if [16]byte(address[:]) != [16]byte(assetPrefix[:]) || address[16] != 0 {
 		return 0
 	}
 	return binary.BigEndian.Uint32(address[common.AddressLength-4:])

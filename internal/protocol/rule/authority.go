@@ -20,7 +20,8 @@ func (b *Block) isExemptFromFreeze(account *common.Address) bool {
 
 // isFrozen ignores the mark of an account that a configuration change has since made exempt.
 func (x *Executor) isFrozen(account *common.Address) bool {
-	return x.Block.HasCalls && x.getUint64(getFrozenKey(account)) != 0 && !x.Block.isExemptFromFreeze(account)
+	isPossible := x.Block.HasCalls && (x.hasFreezeWrite || !x.HasNoFrozenAccount)
+	return isPossible && x.getUint64(getFrozenKey(account)) != 0 && !x.Block.isExemptFromFreeze(account)
 }
 
 func (x *Executor) checkNotFrozen(account *common.Address) error {
@@ -74,6 +75,7 @@ func (x *Executor) callUnfreeze(call invocation) error {
 func (x *Executor) setFrozenMark(account *common.Address, mark uint64, eventName string) {
 	if key := getFrozenKey(account); x.getUint64(key) != mark {
 		x.setUint64(key, mark)
+		x.hasFreezeWrite = true
 		x.emitEvent(contract.AuthorityAddress, contract.Authority, eventName, nil, convertToTopic(*account))
 	}
 }

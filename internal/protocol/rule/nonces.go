@@ -37,8 +37,8 @@ func getKeyedNonceKey(account *common.Address, nonceKey *uint256.Int) effects.Ke
 	return hashKey(kindKeyedNonce, account[:], encoded[:])
 }
 
-func (x *Executor) getExpiringNonceKey() effects.Key {
-	return replaceKind(effects.Key(x.result.IntentID[:]), kindExpiringNonce)
+func getExpiringNonceKey(intentID *common.Hash) effects.Key {
+	return replaceKind(effects.Key(intentID[:]), kindExpiringNonce)
 }
 
 // getExpectedNonce returns the next nonce of the sequence of content. An expiring nonce is a sequence of its own.
@@ -47,7 +47,7 @@ func (x *Executor) getExpectedNonce(content *envelope.Envelope, accountNonce uin
 	case content.NonceKey.IsZero():
 		return accountNonce
 	case content.HasExpiringNonce():
-		return content.Nonce + x.getUint64(x.getExpiringNonceKey())
+		return content.Nonce + x.getUint64(getExpiringNonceKey(&x.result.IntentID))
 	default:
 		return x.getUint64(getKeyedNonceKey(&x.result.Sender, &content.NonceKey))
 	}
@@ -93,7 +93,7 @@ func (x *Executor) useExpiringNonce(validBefore uint64) error {
 		return fmt.Errorf("%w: the chain has too many expiring nonces with a validBefore in the same minute; use nonce keys",
 			ErrLimit)
 	}
-	x.setRecord(x.getExpiringNonceKey(), uint256.Int{1}, uint32(validBefore))
+	x.setRecord(getExpiringNonceKey(&x.result.IntentID), uint256.Int{1}, uint32(validBefore))
 	return nil
 }
 

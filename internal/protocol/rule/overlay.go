@@ -21,6 +21,8 @@ type overlay struct {
 	writeIndexes map[effects.Key]int
 	// knownAsset is the number of the last asset that was found to exist.
 	knownAsset uint32
+	// hasFreezeWrite is set once the payment has frozen or unfrozen an account.
+	hasFreezeWrite bool
 }
 
 type balance struct {
@@ -101,7 +103,7 @@ func (x *Executor) tryIncrement(key effects.Key, increment, limit uint64, expire
 // findBalance returns an element of balances, or nil.
 func (x *Executor) findBalance(owner *common.Address, asset uint32) *uint256.Int {
 	for index := range x.balances {
-		if loaded := &x.balances[index]; loaded.asset == asset && loaded.owner == *owner {
+		if loaded := &x.balances[index]; loaded.asset == asset && loaded.owner[0] == owner[0] && loaded.owner == *owner {
 			return &loaded.amount
 		}
 	}

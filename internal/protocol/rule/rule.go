@@ -89,6 +89,8 @@ func (b *Block) LacksMinimumBalance(balance *uint256.Int) bool {
 type Executor struct {
 	State State
 	Block Block
+	// HasNoFrozenAccount may be set if State has no record of effects.KindFrozen. It spares two reads for each call.
+	HasNoFrozenAccount bool
 
 	// payment is nil in a dry run.
 	payment *chain.Payment

@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // applyBatch is ApplyEntry for a batch. It reads the effects from the batch's bytes, and decodes no payment.
@@ -21,12 +22,24 @@ func (l *Ledger) applyBatch(batch *chain.Entry) (Version, error) {
 		return start, nil
 	}
 	records := batch.Records()
+	effectRows := records.ListEffectRows()
 	var hints [PrefetchPaymentCount]accountHints
 	for first := 0; first < records.Len(); first += len(hints) {
 		count := min(len(hints), records.Len()-first)
 		l.prefetchRows(records, first, hints[:count])
+		var decoded []effects.Effects
+		for len(effectRows) > 0 && effectRows[0] < first+count {
+			effectRows = effectRows[1:]
+			if decoded == nil {
+				decoded = l.decodeRows(records, first, count)
+			}
+		}
 		for offset, hint := range hints[:count] {
-			err = l.applyEffects(records.GetEffects(first+offset, &l.effectsBuffer), hint)
+			if decoded != nil {
+				err = l.applyEffects(&decoded[offset], hint)
+			} else {
+				err = l.applyEffects(records.GetEffects(first+offset, &l.effectsBuffer), hint)
+			}
 			if err != nil {
 				l.Revert(start)
 				l.checkpoint = previousCheckpoint

@@ -78,8 +78,11 @@ type Ledger struct {
 	sharedJournalEnd *atomic.Uint64
 
 	prefetched    prefetchedHints
+	prefetchQueue prefetchQueue
 	effectsBuffer effects.Effects
-	executor      rule.Executor
+	// groupEffects is the result of decodeRows.
+	groupEffects []effects.Effects
+	executor     rule.Executor
 }
 
 // New returns a ledger with no accounts. It keeps a reference to genesis.

@@ -97,6 +97,7 @@ func (l *Ledger) Prefetch(payments []*chain.Payment) {
 	}
 	l.prefetched.takenCount = 0
 	l.loadAccounts(hashes, l.prefetched.hints[:len(payments)])
+	l.prefetchCalls(payments)
 }
 
 // loadAccounts is findHints, and loads all that a change of those accounts reads.

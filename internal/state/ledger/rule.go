@@ -84,13 +84,18 @@ func (l *Ledger) isValidPlainTransfer(payment *chain.Payment, hints *accountHint
 		l.notices.getRejection(&payment.Hash) == ""
 }
 
+func (l *Ledger) prepareExecutor(executor *rule.Executor) {
+	executor.State = newestState{l}
+	executor.Block = l.block
+	executor.HasNoFrozenAccount = l.records.frozenFilter == nil
+}
+
 func (l *Ledger) runRule(executor *rule.Executor, payment *chain.Payment) (*effects.Effects, error) {
 	if payment.Effects != nil && l.block.IsPlainTransfer(payment) {
 		// A batch keeps no receiver or value of such a payment, so the rule would take it for another one.
 		panic(fmt.Sprintf("payment %s is from a batch, expected a parsed one", payment.Hash))
 	}
-	executor.State = newestState{l}
-	executor.Block = l.block
+	l.prepareExecutor(executor)
 	computed, err := executor.ComputeEffects(payment)
 	rejection := l.notices.getRejection(&payment.Hash)
 	if rejection == "" {
@@ -126,8 +131,7 @@ func (l *Ledger) ExpireHold() *chain.Payment {
 	if !isDue {
 		return nil
 	}
-	l.executor.State = newestState{l}
-	l.executor.Block = l.block
+	l.prepareExecutor(&l.executor)
 	payment := l.executor.NewExpiry(key)
 	if err := l.Execute(payment); err != nil {
 		panic(fmt.Errorf("expire the hold of the timer %x: %w", key, err))

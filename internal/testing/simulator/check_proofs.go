@@ -41,7 +41,11 @@ func (a *proofArchiver) PutCertificates(certificates chain.BlockCertificates) {
 func (c *cluster) checkProofs(f *follower) {
 	f.proofs.owed = slices.DeleteFunc(f.proofs.owed, func(given promise) bool {
 		isFinal := given.slot.Block <= f.getFinalHeight()
-		if isFinal && given.payment.finalSlot == given.slot && f.proofs.archived[given.slot.Block].Select(given.slot.Index, given.payment.Hash).IsEmpty() {
+		if !isFinal || given.payment.finalSlot != given.slot {
+			return isFinal
+		}
+		leaf := chain.FindPayment(c.history.blocks[given.slot.Block].Entries, given.slot).ComputeLeaf()
+		if f.proofs.archived[given.slot.Block].Select(given.slot.Index, leaf).IsEmpty() {
 			c.fail(CheckProof, "%s preconfirmed payment %s at %v, where it is final, and archived no certificate for it", f.node, given.payment, given.slot)
 		}
 		return isFinal

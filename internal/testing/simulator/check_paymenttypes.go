@@ -3,6 +3,9 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -81,10 +84,19 @@ func (c *cluster) checkSupplies() {
 	}
 }
 
-// findOpenHold describes a hold that has not ended, or returns "". Every simulated hold expires within seconds.
+// findOpenHold describes a hold that has not ended, or returns "". Every simulated hold expires within seconds, unless
+// clocks that were set back have stopped the chain's time.
 func (c *cluster) findOpenHold() string {
-	if count := len(c.history.paymentTypes.holdExpiries); count > 0 {
-		return fmt.Sprintf("%d holds have not ended", count)
+	h := &c.history
+	dueTime := uint64(math.MaxUint64)
+	for n := range c.iterate(c.producers) {
+		if n.wallClockOffset < 0 {
+			dueTime = h.blocks[h.getFinalHeight()].SealEntry().Timestamp
+		}
+	}
+	expiries := slices.Collect(maps.Values(h.paymentTypes.holdExpiries))
+	if len(expiries) > 0 && slices.Min(expiries) <= dueTime {
+		return fmt.Sprintf("a hold until %d has not ended", slices.Min(expiries))
 	}
 	return ""
 }

@@ -19,7 +19,7 @@ func classifyRefusal(err error) (*rule.RefusalError, wire.RefusalCode) {
 	switch {
 	case !isRefusal:
 		return nil, 0
-	case errors.Is(err, rule.ErrNonceTooLow), errors.Is(err, rule.ErrExpired):
+	case cause.IsSpent():
 		return cause, wire.RefusalNonceTooLow
 	case errors.Is(err, rule.ErrNonceTooHigh):
 		return cause, wire.RefusalNonceTooHigh

@@ -58,7 +58,7 @@ func ParseExecutedHash(message string) common.Hash {
 type RefusalError struct {
 	// Reason is one of the reasons above, or wraps one with details.
 	Reason error
-	// Rejection is the reason in the payment's rejection notice, if Reason is ErrRejected.
+	// Rejection is the reason in the payment's rejection notice, if it has one. Reason is then ErrRejected, or IsSpent.
 	Rejection string
 	// Nonce is the payment's, and ExpectedNonce the next of its sequence.
 	Nonce, ExpectedNonce uint64
@@ -73,8 +73,8 @@ func (e *RefusalError) Error() string {
 		return e.Reason.Error()
 	}
 	switch {
-	case errors.Is(e.Reason, ErrRejected):
-		return fmt.Sprintf("%s (%v)", e.Rejection, e.Reason)
+	case e.Rejection != "":
+		return fmt.Sprintf("%s (%v)", e.Rejection, ErrRejected)
 	case errors.Is(e.Reason, ErrExpired):
 		return fmt.Sprintf("%v: validBefore is %d", e.Reason, e.ValidBefore)
 	case errors.Is(e.Reason, ErrInsufficientFunds):
@@ -84,6 +84,11 @@ func (e *RefusalError) Error() string {
 	default:
 		return fmt.Sprintf("%v: next nonce %d, tx nonce %d", e.Reason, e.ExpectedNonce, e.Nonce)
 	}
+}
+
+// IsSpent reports whether the payment's nonce is used or it has expired, so that no hash of its intent can execute.
+func (e *RefusalError) IsSpent() bool {
+	return errors.Is(e.Reason, ErrNonceTooLow) || errors.Is(e.Reason, ErrExpired)
 }
 
 func (e *RefusalError) Unwrap() error { return e.Reason }

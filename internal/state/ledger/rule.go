@@ -101,6 +101,11 @@ func (l *Ledger) runRule(executor *rule.Executor, payment *chain.Payment) (*effe
 	if rejection == "" {
 		return computed, err
 	}
+	if cause, isRefusal := errors.AsType[*RefusalError](err); isRefusal && payment.Envelope != nil && cause.IsSpent() {
+		// Another hash of the intent may have executed since the rejection. This reason makes the gateway look for it.
+		cause.Rejection = rejection
+		return nil, cause
+	}
 	refusal := &RefusalError{Reason: ErrRejected, Rejection: rejection, Nonce: payment.Nonce, Value: payment.Value}
 	refusal.Balance, refusal.ExpectedNonce = executor.State.GetAccount(payment.Sender)
 	return nil, refusal

@@ -86,6 +86,10 @@ type Snapshot struct {
 func (l *Ledger) PrepareSnapshot(seal *chain.Entry, at Version) *Snapshot {
 	defer runtime.KeepAlive(l)
 	l.requireReadable(at)
+	if l.records.table.hasMoved {
+		// recordCount may include records of the open group.
+		l.publishTables()
+	}
 	header := snapshotHeader{
 		Seal:          seal,
 		AccountCount:  uint64(l.countAccounts(at)),

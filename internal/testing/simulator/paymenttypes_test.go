@@ -149,6 +149,24 @@ func TestVoidedPaymentIsRejectedAfterItsOtherHashOrAFreeze(t *testing.T) {
 	require.True(t, strings.HasPrefix(stolen.rejection, rule.ErrFrozen.Error()), stolen.rejection)
 }
 
+// The first fee payer is frozen during the void, so the sender asks another one.
+func TestResendOfARejectedHashNamesTheOneThatExecutedLater(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, enableAuthority)
+	wallets := s.clients.wallets
+	content := s.draftEnvelope(60, newNativeCall(wallets[2], 5))
+	content.IsSponsored = true
+	first := s.newEnvelope(wallets[1], wallets[3], content)
+	freeze := s.newEnvelope(wallets[0], nil,
+		s.draftEnvelope(60, newCall(contract.AuthorityAddress, contract.Authority, "freeze", wallets[3].address)))
+	s.voidPayments([]*payment{first}, func(survivor *node) { require.NoError(t, s.waitForAnswer(survivor, freeze).err) })
+	gateway := s.drawNode(s.gateways)
+	require.ErrorContains(t, s.waitForAnswer(gateway, first).err, rule.ErrRejected.Error())
+	other := s.newEnvelope(wallets[1], wallets[4], content)
+	require.NoError(t, s.waitForAnswer(gateway, other).err)
+	require.ErrorContains(t, s.waitForAnswer(gateway, first).err, other.Hash.Hex())
+}
+
 // A solo producer expires no hold, but its timestamps pass expiresAt, so the voided capture cannot execute again.
 func TestVoidedCaptureIsRejectedIfItsHoldHasExpired(t *testing.T) {
 	t.Parallel()

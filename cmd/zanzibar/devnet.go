@@ -33,7 +33,8 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	var isPrivate bool
 	options := &devnet.Options{
 		WalletCount: new(int), ProducerCount: new(int), BrokerCount: new(int), GatewayCount: new(int),
-		VerifierCount: new(int), BasePort: new(int),
+		LightGatewayCount: new(int),
+		VerifierCount:     new(int), BasePort: new(int),
 	}
 	command := &cobra.Command{
 		Use:   "up",
@@ -47,7 +48,8 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			for name, value := range map[string]**int{
 				"wallets": &options.WalletCount, "brokers": &options.BrokerCount, "gateways": &options.GatewayCount,
-				"producers": &options.ProducerCount, "verifiers": &options.VerifierCount, "base-port": &options.BasePort,
+				"light-gateways": &options.LightGatewayCount,
+				"producers":      &options.ProducerCount, "verifiers": &options.VerifierCount, "base-port": &options.BasePort,
 			} {
 				if !command.Flags().Changed(name) {
 					*value = nil
@@ -74,6 +76,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.ProducerCount, "producers", membership.DefaultSize,
 		"run `N` producers: 3, or 5 to survive the loss of two")
 	flags.IntVar(options.GatewayCount, "gateways", devnet.DefaultGatewayCount, "run `N` gateways")
+	flags.IntVar(options.LightGatewayCount, "light-gateways", 0, "run the last `N` of the gateways without a ledger")
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")
 	flags.BoolVar(&isPrivate, "private", false, "serve balances and payments only with a token from \"zanzibar token\"")

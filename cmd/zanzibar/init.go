@@ -104,7 +104,7 @@ func newAddNodeCommand(role wire.Role, directory *string) *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %s.\n", provision.GetBundlePath(*directory, node), machine.Host)
-			if role == wire.RoleVerifier {
+			if role == wire.RoleVerifier || machine.IsLight || deployment.Topology.HasClusterPort(node) {
 				fmt.Fprintf(command.OutOrStdout(), "Copy each gateway's new %s to its machine, and restart the gateways one at a time.\n", provision.ConfigurationName)
 			}
 			return nil
@@ -116,9 +116,9 @@ func newAddNodeCommand(role wire.Role, directory *string) *cobra.Command {
 	flags.StringVar(&machine.ListenHost, "listen-host", "", "`address` to bind (default all interfaces)")
 	if role.ServesWallets() {
 		flags.Uint16Var(&machine.Ports.RPC, "rpc-port", 0, "`port` of the public API (default from the topology)")
-	} else {
-		flags.Uint16Var(&machine.Ports.Cluster, "cluster-port", 0, "`port` that the gateways dial (default from the topology)")
+		flags.BoolVar(&machine.IsLight, "light", false, "keep no ledger, and pass reads to the gateways that have one")
 	}
+	flags.Uint16Var(&machine.Ports.Cluster, "cluster-port", 0, "`port` that other gateways dial (default from the topology)")
 	flags.Uint16Var(&machine.Ports.Metrics, "metrics-port", 0, "`port` of the metrics (default from the topology)")
 	flags.Uint16Var(&machine.Ports.Admin, "admin-port", 0, "`port` of the admin endpoints (default from the topology)")
 	cobra.CheckErr(command.MarkFlagRequired("host"))

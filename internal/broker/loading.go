@@ -74,6 +74,6 @@ func (m *Machine) handleFetch(from wire.Address, request *wire.Fetch) {
 			result.Broker = m.Index
 			result.TLSSignature = m.Environment.SignWithTLSKey(result.GetTLSStatement())
 		}
-		m.Environment.Send(from, result)
+		m.Environment.Send(from, m.lightGateways.Adapt(from, result))
 	}
 }

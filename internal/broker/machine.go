@@ -109,6 +109,7 @@ type Machine struct {
 	fence                fence
 	solo                 soloEntries
 	fetchBudget          entrytree.FetchBudget
+	lightGateways        wire.LightGateways
 	// readCounts has the number of each link's LogRead messages in this step.
 	readCounts map[wire.Address]int
 	diskUsage  diskUsage
@@ -313,6 +314,7 @@ func (m *Machine) dateHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) mo
 }
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
+	m.lightGateways.ObserveProbe(from, probe)
 	m.updateSubscription(now, from, probe.Subscribe)
 	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()}
 	if from.Lane == wire.LanePeer {

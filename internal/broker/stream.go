@@ -61,7 +61,7 @@ func (m *Machine) sendHeld(gateways []uint16) {
 
 func (m *Machine) sendHeldTo(target *subscriber) {
 	for ; target.sentCount < len(m.stream.held); target.sentCount++ {
-		m.Environment.Send(target.address, m.stream.held[target.sentCount])
+		m.Environment.Send(target.address, m.lightGateways.Adapt(target.address, m.stream.held[target.sentCount]))
 	}
 }
 

@@ -66,6 +66,8 @@ func (c *Counters) countSuccess(status chainview.Status) {
 
 func (c *Counters) countFailure(err error) {
 	switch {
+	case errors.Is(err, chainview.ErrNeedsReplica):
+		// The gateway that repeats the call counts it.
 	case errors.Is(err, chainview.ErrUnavailable):
 		c.UnavailableCount++
 	case errors.Is(err, chainview.ErrOutcomeUnknown):

@@ -71,8 +71,8 @@ func (t *tracker) isRefusalOutdated(p *payment) bool {
 	refusal := p.refusal
 	current, err := t.replica.GetAccount(refusal.Sender, t.replica.View().Head().Position())
 	if err != nil {
-		// The executor has left the view's fork, on which the refusal rests.
-		return refusal.Code != wire.RefusalUnavailable
+		// The executor has left the view's fork, on which the refusal rests, or the node has no accounts.
+		return refusal.Code != wire.RefusalUnavailable && !t.isLight()
 	}
 	if refusal.Code != wire.RefusalInsufficientFunds {
 		return refusal.Code == wire.RefusalNonceTooHigh && current.Nonce > refusal.ExpectedNonce

@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"github.com/zamora-pay/zanzibar/internal/base/invariant"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -255,30 +254,21 @@ func (t *tracker) displaceFrom(now monotime.Time, first chain.Slot) {
 
 // recoverReleased tracks the payments of batch that came from this process again, and appends them to displaced.
 func (t *tracker) recoverReleased(now monotime.Time, batch releasedBatch, displaced []*payment) []*payment {
-	order := batch.firstOrder
-	for run := range batch.Runs() {
-		if run.Origin != t.origin {
+	order, records := batch.firstOrder, batch.Records()
+	for row, hash := range records.Hashes() {
+		if records.GetOrigin(row) != t.origin || t.byHash[hash] != nil {
 			continue
 		}
-		contents, err := batch.DecodeRun(run)
-		if err != nil {
-			invariant.Fail("the view held a batch that does not decode: %v", err)
+		p := &payment{
+			Payment: new(chain.Payment), stage: stageDone, order: order, knownOrigin: t.origin,
+			slot:       chain.Slot{Block: batch.Block, Index: records.GetIndex(row)},
+			isAccepted: true, wasStored: true, hasOriginal: true,
 		}
-		for offset := range contents {
-			content := &contents[offset]
-			if t.byHash[content.Hash] != nil {
-				continue
-			}
-			p := &payment{
-				Payment: content, stage: stageDone, order: order, knownOrigin: t.origin,
-				slot:       chain.Slot{Block: batch.Block, Index: run.FirstIndex + uint32(offset)},
-				isAccepted: true, wasStored: true, hasOriginal: true,
-			}
-			t.insertPayment(p)
-			t.setStage(now, p, stageDisplaced)
-			displaced = append(displaced, p)
-			order++
-		}
+		records.Decode(row, p.Payment)
+		t.insertPayment(p)
+		t.setStage(now, p, stageDisplaced)
+		displaced = append(displaced, p)
+		order++
 	}
 	return displaced
 }

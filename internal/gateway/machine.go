@@ -51,7 +51,7 @@ type Options struct {
 	// Ledger is the state after the seal Final.
 	Ledger *ledger.Ledger
 	Final  *chain.Entry
-	// Accounts is nil unless Ledger has no accounts. Its final seal is Final.
+	// Accounts may be set if Ledger has no accounts. Its final seal is Final. With neither, the gateway is light.
 	Accounts replica.AccountReader
 	Limits   replica.Limits
 	// Archiver may be nil.
@@ -155,7 +155,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.RouteProbe:
 		m.router.routes.observeAnswer(now, message)
 	case *wire.Fetch:
-		m.environment.Send(from, m.replica.Tree().AnswerFetch(message))
+		if !m.isLight() {
+			m.environment.Send(from, m.replica.Tree().AnswerFetch(message))
+		}
 	case *wire.FetchResult:
 		m.stream.handleFetchResult(now, from, message)
 	}

@@ -72,8 +72,15 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 	if !at.IsZero() && !t.replica.Contains(at) {
 		return false
 	}
+	if t.tryHandOff(now, p) {
+		return true
+	}
 	if p.needsIntentLookup() {
 		return t.awaitFinalVerdict(now, p)
+	}
+	if t.needsFinalRefusal(p) {
+		t.refusedUntilFinal = append(t.refusedUntilFinal, p)
+		return true
 	}
 	if !at.IsZero() && t.deferRefusal(now, p) {
 		return p.stage != stageRefused

@@ -167,7 +167,9 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 			link.probedAt = now
 		}
 		wakeAt = min(wakeAt, getNextMultiple(now, u.genesis.Scale(leaderProbePeriod)))
-		probe := &wire.Probe{Nonce: uint64(now), Subscribe: source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop, KeyDigest: u.keyDigest}
+		probe := u.newProbe(now, source == wire.Producer(index))
+		probe.Barrier = isBarrier
+		probe.Relay = index == nextHop && leader != nextHop
 		if !hasPromptLeader && u.getLeaderSilence(now) > u.genesis.Scale(probePeriod) {
 			probe.Heartbeat, probe.Tip = u.signedHeartbeat, u.getBestTip()
 			if u.appliedHeartbeat != u.signedHeartbeat {
@@ -193,7 +195,7 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 		link, node := &u.brokers[index], wire.Broker(uint8(index))
 		if now >= link.getDueTime(u.getBrokerProbePeriod(now, link)) {
 			link.probedAt = now
-			u.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: source == node, KeyDigest: u.keyDigest})
+			u.environment.Send(getClientAddress(node), u.newProbe(now, source == node))
 		}
 		wakeAt = min(wakeAt, link.getDueTime(u.getBrokerProbePeriod(now, link)))
 	}
@@ -201,6 +203,10 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 		return min(wakeAt, u.nextBarrierAt)
 	}
 	return wakeAt
+}
+
+func (u *upstream) newProbe(now monotime.Time, isSubscribed bool) *wire.Probe {
+	return &wire.Probe{Nonce: uint64(now), Subscribe: isSubscribed, KeyDigest: u.keyDigest, IsLight: u.isLight()}
 }
 
 // requestProbe makes the next probe of node due at once.

@@ -58,6 +58,7 @@ type clients struct {
 	byNode      map[wire.NodeID]*client
 	probes      []heldProbe
 	routeProbes []heldRouteProbe
+	light       wire.LightGateways
 	// deferredRouteProbes wait at an unfit producer, for unfitRouteDelay.
 	deferredRouteProbes []heldRouteProbe
 }
@@ -91,7 +92,7 @@ func (m *Machine) listWaitingGateways() (indexes []uint16) {
 func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 	for _, c := range m.clients.list {
 		if c.isSubscribed && (c.address.Node == wire.Producer(m.index) || c.isReachable(now, m.genesis)) {
-			m.environment.Send(c.address, message)
+			m.environment.Send(c.address, m.clients.light.Adapt(c.address, message))
 		}
 	}
 }
@@ -99,6 +100,7 @@ func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
 	m.rotation.ObserveProbe(now, from, probe)
 	if from.Lane == wire.LaneClient {
+		m.clients.light.ObserveProbe(from, probe)
 		c := m.clients.get(from.Node)
 		c.probedAt, c.isSubscribed = now, probe.Subscribe
 		if probe.Tip.IsZero() {
@@ -129,7 +131,9 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 			// The embedded gateway has links of its own, and its view waits for a final block that only it has heard of.
 			m.rotation.ObserveGatewayFinal(probe.Final)
 		}
-		m.fetchFromGateway(now, from, probe.Tip)
+		if !probe.IsLight {
+			m.fetchFromGateway(now, from, probe.Tip)
+		}
 		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {
 			m.environment.Send(getPeerAddress(leader), &wire.Probe{Nonce: probe.Nonce, Barrier: probe.Barrier, Origin: from.Node})
 		}

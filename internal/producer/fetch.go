@@ -101,7 +101,7 @@ func (m *Machine) answerFetch(from wire.Address, request *wire.Fetch) {
 	case from.Lane == wire.LanePeer:
 		m.environment.Send(from, m.tree.AnswerPeerFetch(request))
 	default:
-		m.environment.Send(from, m.tree.AnswerFetch(request))
+		m.environment.Send(from, m.clients.light.Adapt(from, m.tree.AnswerFetch(request)))
 	}
 }
 

@@ -53,7 +53,8 @@ type cluster struct {
 
 func TestPrivateCluster(t *testing.T) {
 	network := devnettest.Start(t, devnettest.Options{
-		WalletCount: 1000, GatewayCount: 2, BrokerCount: 3, Arguments: []string{"--private", "--origin", allowedOrigin},
+		WalletCount: 1000, GatewayCount: 2, LightGatewayCount: 1, BrokerCount: 3,
+		Arguments: []string{"--private", "--origin", allowedOrigin},
 	})
 	network.WaitUntilPreconfirming()
 	c := &cluster{
@@ -63,21 +64,28 @@ func TestPrivateCluster(t *testing.T) {
 	}
 	c.payment = c.signPayment(senderWallet, 0, common.Big1)
 	c.receipt = c.payAndWait(t, c.payment)
+	light := *c
+	light.gatewayURL = network.GetNode("gateway-1").RPCURL
 	t.Run("group", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
-			"every method is listed":  c.testEveryMethodIsListed,
-			"rules of methods":        c.testMethodRules,
-			"rules of subscriptions":  c.testSubscriptionRules,
-			"metrics port":            c.testMetricsPort,
-			"blocks":                  c.testBlocks,
-			"refusals":                c.testRefusals,
-			"bad tokens":              c.testBadTokens,
-			"expiry on a WebSocket":   c.testExpiryOnWebSocket,
-			"payment types":           c.testPaymentTypes,
-			"origins":                 c.testOrigins,
-			"commands":                c.testCommands,
-			"SDK renews its token":    c.testSDKRenewsToken,
-			"SDK pays without tokens": c.testSDKPaysWithoutToken,
+			"every method is listed":        c.testEveryMethodIsListed,
+			"rules of methods":              c.testMethodRules,
+			"rules of subscriptions":        c.testSubscriptionRules,
+			"light: rules of methods":       light.testMethodRules,
+			"light: rules of subscriptions": light.testSubscriptionRules,
+			"light: blocks":                 light.testBlocks,
+			"light: bad tokens":             light.testBadTokens,
+			"light: expiry on a WebSocket":  light.testExpiryOnWebSocket,
+			"metrics port":                  c.testMetricsPort,
+			"blocks":                        c.testBlocks,
+			"refusals":                      c.testRefusals,
+			"bad tokens":                    c.testBadTokens,
+			"expiry on a WebSocket":         c.testExpiryOnWebSocket,
+			"origins":                       c.testOrigins,
+			"commands":                      c.testCommands,
+			"SDK renews its token":          c.testSDKRenewsToken,
+			"SDK pays without tokens":       c.testSDKPaysWithoutToken,
+			"payment types":                 c.testPaymentTypes,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

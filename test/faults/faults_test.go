@@ -155,7 +155,7 @@ func testScenario(t *testing.T, selected *scenario.Scenario) {
 	}
 	cluster := devnettest.Start(t, devnettest.Options{
 		WalletCount: walletCount, ProducerCount: cmp.Or(selected.ProducerCount, *producerCount),
-		HasLinkFaults: selected.NeedsLinkFaults(),
+		HasLinkFaults: selected.NeedsLinkFaults(), LightGatewayCount: selected.LightGatewayCount,
 	})
 	summary := runScenario(t, cluster, selected, workload)
 	require.NoError(t, summary.Judge())

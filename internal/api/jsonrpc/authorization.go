@@ -68,14 +68,21 @@ func (m *method) selectRule(params string) access.Rule {
 
 // authenticate sets grant and tokenError.
 func (s *session) authenticate(request *fasthttp.RequestCtx) {
+	token := access.ParseBearerToken(request.Request.Header.Peek(fasthttp.HeaderAuthorization))
+	if len(token) == 0 {
+		token = request.QueryArgs().Peek(access.TokenParameter)
+	}
+	if s.server.forwarder != nil {
+		s.token = string(token)
+	}
+	s.verifyToken(token)
+}
+
+func (s *session) verifyToken(token []byte) {
 	verifier := s.server.options.Verifier
 	if verifier == nil {
 		s.grant = access.Unrestricted
 		return
-	}
-	token := access.ParseBearerToken(request.Request.Header.Peek(fasthttp.HeaderAuthorization))
-	if len(token) == 0 {
-		token = request.QueryArgs().Peek(access.TokenParameter)
 	}
 	if len(token) == 0 {
 		return

@@ -184,7 +184,7 @@ func (c *Call) invoke() (result []byte, err error) {
 			err = Errorf(CodeInternalError, "the handler of %s crashed", c.request.method)
 		}
 	}()
-	if c.request.condition != "" {
+	if c.request.condition != "" && !c.method.isForwarded {
 		if err := c.exchange.session.server.conditionHandler(c, parseValue(c.request.condition)); err != nil {
 			return nil, err
 		}

@@ -54,7 +54,7 @@ func (s *Server) getServiceLevel() ServiceLevel {
 	if s.draining.Err() != nil {
 		return LevelCutOff
 	}
-	return s.getNodeLevel()
+	return min(s.getNodeLevel(), s.GetReplicaLevel())
 }
 
 // parseProxyState returns false if failoverHeader has an unknown value.

@@ -41,6 +41,12 @@ func startTestServerWithTLS(t testing.TB, limits Limits, tlsConfig *tls.Config) 
 }
 
 func startTestServerWithOptions(t testing.TB, options Options) *testServer {
+	server := newTestServer(options)
+	server.address = serveOnLoopback(t, server.Server)
+	return server
+}
+
+func newTestServer(options Options) *testServer {
 	server := &testServer{
 		Server:   NewServer(options),
 		payments: make(chan *Call, 4096), waiting: make(chan chan struct{}, 16), subscriptions: make(chan *Subscription, 16),
@@ -87,7 +93,6 @@ func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 		})
 	})
 	server.HandleInline("unsubscribe", access.RulePublic, Unsubscribe)
-	server.address = serveOnLoopback(t, server.Server)
 	return server
 }
 

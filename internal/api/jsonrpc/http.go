@@ -53,7 +53,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	client := s.options.TrustedProxies.findClient(request)
 	session := &session{
 		server: s, ctx: s.callContext, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
-		rates: s.clients.getRates(client), tcp: getTCPConn(request.Conn()),
+		rates: s.clients.getRates(client), tcp: getTCPConn(request.Conn()), client: client,
 	}
 	defer session.containPanic(func() { refuseHTTP(request, fasthttp.StatusInternalServerError, panicMessage) })
 	session.paceInput(max(minInputCostBytes, len(request.RequestURI())+len(request.Request.Header.RawHeaders())))
@@ -153,15 +153,11 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	if body == nil {
 		body = bytes.NewReader(request.PostBody())
 	}
-	s.httpDone.Add(1)
-	exchange, err := s.receiveMessage(body, int64(request.Request.Header.ContentLength()))
+	exchange, err := s.answerMessage(body, int64(request.Request.Header.ContentLength()))
 	if err != nil {
 		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
 		return
 	}
-	s.prepareToBlock()
-	s.paceInput(0)
-	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if exchange.isUnauthorized {
 		setUnauthorizedStatus(request)
@@ -174,6 +170,19 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	}
 	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
 	exchange.release()
+}
+
+// answerMessage is receiveMessage for a session without a WebSocket, and returns once all calls have finished.
+func (s *session) answerMessage(body io.Reader, lengthHint int64) (*exchange, error) {
+	s.httpDone.Add(1)
+	exchange, err := s.receiveMessage(body, lengthHint)
+	if err != nil {
+		return nil, err
+	}
+	s.prepareToBlock()
+	s.paceInput(0)
+	s.httpDone.Wait()
+	return exchange, nil
 }
 
 // responseStream writes a large response without a copy of it. The HTTP server closes it in every case.

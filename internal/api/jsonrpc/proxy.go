@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -44,7 +45,12 @@ func (p TrustedProxies) contains(address netip.Addr) bool {
 // as long as a trusted proxy wrote the entry, because the client wrote everything further left.
 func (p TrustedProxies) findClient(request *fasthttp.RequestCtx) netip.Addr {
 	client, _ := netip.AddrFromSlice(request.RemoteIP())
-	if client = client.Unmap(); !p.contains(client) {
+	client = client.Unmap()
+	if isFromLightGateway(request.Conn()) {
+		named, _ := parseForwardedAddress(string(request.Request.Header.Peek(fasthttp.HeaderXForwardedFor)))
+		return cmp.Or(named, client)
+	}
+	if !p.contains(client) {
 		return client
 	}
 	entries := bytes.Join(request.Request.Header.PeekAll(fasthttp.HeaderXForwardedFor), []byte(","))

@@ -52,7 +52,9 @@ type method struct {
 	isUnlimited bool
 	// isBesidePayments is set by HandleBesidePayments.
 	isBesidePayments bool
-	counter          prometheus.Counter
+	// isForwarded is set by ForwardMethods. A replica then checks the condition of a call.
+	isForwarded bool
+	counter     prometheus.Counter
 }
 
 // Options configures a Server. The zero value of each field selects its default.
@@ -91,6 +93,8 @@ type Server struct {
 	computeSlots     chan struct{}
 	tokenSlots       chan struct{}
 	workers          *workerPool
+	// forwarder is nil without ForwardMethods.
+	forwarder *forwarder
 
 	waitingCalls                    [classCount]*Budget
 	requestBytes, smallRequestBytes *Budget

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,9 @@ type session struct {
 	// grant is that of the session's token, which may have ended. tokenError is set instead if the token is invalid.
 	grant      *access.Grant
 	tokenError error
+	// client and token are what a light gateway tells its replica.
+	client netip.Addr
+	token  string
 	// tcp is the connection beneath TLS, or nil if it is no socket.Conn.
 	tcp *socket.Conn
 	// conn is nil over HTTP, where httpDone counts the incomplete response.

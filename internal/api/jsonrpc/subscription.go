@@ -31,21 +31,31 @@ type Subscription struct {
 // so the response precedes every notification. The subscription may have ended by then. It outlives
 // run: it ends by Cancel, by Unsubscribe or with the connection.
 func (c *Call) Subscribe(notificationMethod string, run func(*Subscription)) ([]byte, error) {
-	conn := c.exchange.session.conn
-	if conn == nil {
-		return nil, Errorf(CodeMethodNotFound, "notifications not supported: %s needs a WebSocket", c.request.method)
+	if !c.IsOnWebSocket() {
+		return nil, c.newNeedsWebSocketError()
 	}
 	var random [16]byte
 	_, _ = rand.Read(random[:]) // It never fails.
 	random[0] |= 0x10           // A quantity has no leading zero.
-	subscription := &Subscription{conn: conn, id: "0x" + hex.EncodeToString(random[:]), run: run}
-	prefix := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,"result":`, notificationMethod, subscription.id)
-	subscription.envelope = frame{opCode: ws.OpText, prefix: prefix, suffix: "}}"}
+	id := "0x" + hex.EncodeToString(random[:])
+	prefix := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,"result":`, notificationMethod, id)
+	return c.subscribeWithID(id, frame{opCode: ws.OpText, prefix: prefix, suffix: "}}"}, run)
+}
 
+func (c *Call) newNeedsWebSocketError() *Error {
+	return Errorf(CodeMethodNotFound, "notifications not supported: %s needs a WebSocket", c.request.method)
+}
+
+func (c *Call) subscribeWithID(id string, envelope frame, run func(*Subscription)) ([]byte, error) {
+	conn := c.exchange.session.conn
+	subscription := &Subscription{conn: conn, id: id, envelope: envelope, run: run}
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
 	if conn.mu.isClosed {
 		return nil, ErrClosed
+	}
+	if conn.mu.subscriptions[id] != nil {
+		return nil, Errorf(CodeInternalError, "the replica has repeated the subscription ID %s", id)
 	}
 	if limit := conn.server.options.Limits.MaxConnectionSubscriptions; len(conn.mu.subscriptions) >= limit {
 		return nil, newLimitError("max_connection_subscriptions", limit)

@@ -128,6 +128,8 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		invalid, isInvalid = chainview.NewInvalidPaymentError(rejection.Error()), true
 	}
 	switch {
+	case errors.Is(err, chainview.ErrNeedsReplica):
+		s.call.FinishOnReplica(convertSubmitError(err, hash))
 	case isInvalid && invalid.ExecutedHash != common.Hash{}:
 		s.finishAsExecuted(invalid.ExecutedHash)
 	case isInvalid:

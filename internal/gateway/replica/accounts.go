@@ -46,6 +46,7 @@ func readState[Key, Value any](
 	readShared func(AccountReader, Key, chain.Position) (Value, bool),
 ) (value Value, _ error) {
 	version, isReadable := r.chain.GetVersion(after)
+	isReadable = isReadable && !r.IsLight()
 	if isReadable && r.accounts == nil {
 		value, isReadable = readOwn(r.chain.Ledger(), key, version)
 	} else if isReadable {

@@ -73,6 +73,12 @@ func (s *certificateSet) detach(block uint64, tail []*chain.Entry) {
 		return
 	}
 	entries := slices.DeleteFunc(slices.Clone(tail), func(entry *chain.Entry) bool { return entry.Block != block })
+	if slices.ContainsFunc(entries, (*chain.Entry).IsExcerpt) {
+		// The paths of a detached certificate need every payment. The producers get it from this node's probes.
+		held.Attached = nil
+		s.byBlock[block] = held
+		return
+	}
 	detached := chain.DetachCertificate(held.Attached, entries)
 	held.Attached = nil
 	s.byBlock[block] = held.Merge(chain.BlockCertificates{Block: block, Detached: []*chain.DetachedCertificate{detached}})

@@ -9,8 +9,16 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// GetUnindexedHeight returns the newest final block that the window does not cover.
-func (r *Replica) GetUnindexedHeight() uint64 { return r.chain.Final().Block - uint64(len(r.window)) }
+// IsLight reports whether the replica has no accounts to read. Its batches may be excerpts.
+func (r *Replica) IsLight() bool { return r.accounts == nil && r.chain.Ledger().OmitsAccounts() }
+
+// GetUnindexedHeight returns the newest final block of which FindSlot may lack a payment.
+func (r *Replica) GetUnindexedHeight() uint64 {
+	if r.IsLight() {
+		return r.chain.Final().Block
+	}
+	return r.chain.Final().Block - uint64(len(r.window))
+}
 
 // FindSlot returns the slot of a payment of the window or the tail.
 func (r *Replica) FindSlot(hash common.Hash) (chain.Slot, bool) {

@@ -163,11 +163,7 @@ func (c *Credentials) NewServerConfig() *tls.Config {
 
 // identifyDialer returns the authenticated node and the lane of an accepted connection.
 func (c *Credentials) identifyDialer(state tls.ConnectionState) (wire.Address, error) {
-	names := state.PeerCertificates[0].DNSNames
-	if len(names) != 1 {
-		return wire.Address{}, fmt.Errorf("certificate has the DNS names %q, expected one node name", names)
-	}
-	node, err := wire.ParseNodeID(names[0])
+	node, err := identifyNode(state)
 	if err != nil {
 		return wire.Address{}, err
 	}
@@ -176,6 +172,15 @@ func (c *Credentials) identifyDialer(state tls.ConnectionState) (wire.Address, e
 		return wire.Address{}, errors.New("no application protocol was negotiated")
 	}
 	return wire.Address{Node: node, Lane: protocol.lane}, nil
+}
+
+// identifyNode returns the node that the peer's verified certificate names.
+func identifyNode(state tls.ConnectionState) (wire.NodeID, error) {
+	names := state.PeerCertificates[0].DNSNames
+	if len(names) != 1 {
+		return wire.NodeID{}, fmt.Errorf("certificate has the DNS names %q, expected one node name", names)
+	}
+	return wire.ParseNodeID(names[0])
 }
 
 // mayDial reports whether the roles of two nodes permit dialer to open a connection on lane.

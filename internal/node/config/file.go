@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
@@ -59,6 +60,7 @@ type File struct {
 	PreferredCPUs []int `toml:"preferred_cpus,omitempty"`
 
 	Verifiers       map[string]string `toml:"verifiers,omitempty"`
+	Replicas        map[string]string `toml:"replicas,omitempty"`
 	StatusEndpoints map[string]string `toml:"status_endpoints,omitempty"`
 
 	ClusterTLS   transport.CredentialFiles `toml:"cluster_tls"`
@@ -84,7 +86,7 @@ func parseFile(contents []byte) (*File, wire.NodeID, error) {
 		return nil, node, fmt.Errorf("field name: %w", err)
 	}
 	for _, validate := range []func(wire.Role) error{
-		file.validatePresence, file.validateAccess, file.validateAddresses, file.validateLimits,
+		file.validatePresence, file.validateAccess, file.validateAddresses, file.validateReplicas, file.validateLimits,
 	} {
 		if err := validate(node.Role); err != nil {
 			return nil, node, err
@@ -105,7 +107,8 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"genesis_file", f.GenesisFile != "", true, required},
 		{"genesis_accounts_file", f.GenesisAccountsFile != "", isProducer, required},
 		{"signing_key_file", f.SigningKeyFile != "", role.HasSigningKey(), required},
-		{"cluster_listen", f.ClusterListen != "", !isGateway, required},
+		{"cluster_listen", f.ClusterListen != "", true, !isGateway},
+		{"replicas", f.Replicas != nil, isGateway, optional},
 		{"rpc_listen", f.RPCListen != "", role.ServesWallets(), required},
 		{"read_access", f.ReadAccess != "", role.ServesWallets(), optional}, // validateAccess requires it.
 		{"token_keys_file", f.TokenKeysFile != "", role.ServesWallets(), optional},
@@ -160,7 +163,7 @@ func (f *File) validateAddresses(wire.Role) error {
 			}
 		}
 	}
-	for table, endpoints := range map[string]map[string]string{"status_endpoints": f.StatusEndpoints, "verifiers": f.Verifiers} {
+	for table, endpoints := range map[string]map[string]string{"status_endpoints": f.StatusEndpoints, "verifiers": f.Verifiers, "replicas": f.Replicas} {
 		for name, endpoint := range endpoints {
 			if node, err := wire.ParseNodeID(name); err != nil {
 				return fmt.Errorf("table %s: %w", table, err)
@@ -178,6 +181,22 @@ func (f *File) validateAddresses(wire.Role) error {
 				return fmt.Errorf("field allowed_%ss[%d] is %q, expected %s-N", role, index, name, role)
 			}
 		}
+	}
+	return nil
+}
+
+func (f *File) validateReplicas(wire.Role) error {
+	for name := range f.Replicas {
+		// validateAddresses has checked the name.
+		if node, _ := wire.ParseNodeID(name); node.Role != wire.RoleGateway || name == f.Name {
+			return fmt.Errorf("table replicas has the key %q, expected the name of another gateway", name)
+		}
+	}
+	if f.Replicas != nil && len(f.Replicas) == 0 {
+		return errors.New("table replicas is empty, expected at least 1 gateway with a ledger")
+	}
+	if f.Replicas != nil && f.ClusterListen != "" {
+		return errors.New("field cluster_listen does not apply to a gateway with the table replicas, which has no ledger")
 	}
 	return nil
 }

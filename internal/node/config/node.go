@@ -35,7 +35,7 @@ type Node struct {
 	TokenVerifier  *access.Verifier
 	AllowedOrigins access.Origins
 
-	// ClusterListen is empty on a gateway, and RPCListen on a broker and on a verifier.
+	// ClusterListen is empty on a gateway that serves no light gateways, and RPCListen on a broker and on a verifier.
 	ClusterListen string
 	RPCListen     string
 	// RPCTLS is nil if the public API is served without TLS.
@@ -52,6 +52,8 @@ type Node struct {
 	Brokers   []string
 	// Verifiers holds the endpoints of the verifiers that a gateway dials.
 	Verifiers map[wire.NodeID]string
+	// Replicas holds the endpoints of the gateways that answer the reads of a light gateway.
+	Replicas map[wire.NodeID]string
 	// AllowedGateways and AllowedVerifiers name the nodes of those roles that may connect. If a list is nil, all with a certificate may.
 	AllowedGateways, AllowedVerifiers []string
 	// TrustedProxies may name the clients of the public API.
@@ -79,6 +81,9 @@ type Node struct {
 	RPCLimits    jsonrpc.Limits
 	ReaderLimits readerapi.Limits
 }
+
+// IsLightGateway reports whether the node is a gateway without a ledger.
+func (n *Node) IsLightGateway() bool { return len(n.Replicas) > 0 }
 
 // IsAllowed reports whether remote may connect to this node. It suits transport.Options.
 func (n *Node) IsAllowed(remote wire.NodeID) bool {
@@ -152,17 +157,14 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		ID: id, DataDirectory: file.DataDirectory, Genesis: genesis, GenesisAccountsFile: file.GenesisAccountsFile,
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
 		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
-		Verifiers: map[wire.NodeID]string{}, AllowedVerifiers: file.AllowedVerifiers, PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
+		Verifiers: parseEndpoints(file.Verifiers), Replicas: parseEndpoints(file.Replicas),
+		AllowedVerifiers: file.AllowedVerifiers, PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
 		WasNeverRestored:  file.WasNeverRestored,
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,
 		StoresState: file.StoresState, CredentialFiles: file.ClusterTLS,
 		RPCLimits: file.RPCLimits, ReaderLimits: file.ReaderLimits,
-	}
-	for name, endpoint := range file.Verifiers {
-		verifier, _ := wire.ParseNodeID(name) // parseFile has checked the name.
-		node.Verifiers[verifier] = endpoint
 	}
 	if err := node.validateAgainstGenesis(); err != nil {
 		return nil, err
@@ -191,6 +193,16 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		node.RPCTLS = node.RPCCertificate.newServerConfig()
 	}
 	return node, nil
+}
+
+// parseEndpoints takes a table whose names parseFile has checked.
+func parseEndpoints(table map[string]string) map[wire.NodeID]string {
+	endpoints := make(map[wire.NodeID]string, len(table))
+	for name, endpoint := range table {
+		node, _ := wire.ParseNodeID(name)
+		endpoints[node] = endpoint
+	}
+	return endpoints
 }
 
 func (n *Node) validateAgainstGenesis() error {

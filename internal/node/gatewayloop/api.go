@@ -16,9 +16,9 @@ import (
 
 // ServeAPI starts the public API of a producer, which operators need while it loads.
 func (b *backend) ServeAPI() error {
+	serve := b.prepareServer()
 	listener, err := b.listen()
 	if err == nil {
-		serve := b.prepareServer()
 		b.follower.Tasks.Go(func() error { return serve(listener) })
 	}
 	return err
@@ -34,6 +34,9 @@ func (b *backend) ServeAPIOnceLoaded(hasProducerLink func() bool) {
 		listener, err := b.listen()
 		if err != nil {
 			return ignoreDuringStop(b.follower.Context, err)
+		}
+		if b.follower.ClusterListen != "" {
+			b.follower.Tasks.Go(func() error { return b.follower.serveLightGateways(b.server.Load()) })
 		}
 		return serve(listener)
 	})
@@ -55,7 +58,7 @@ func (b *backend) listen() (net.Listener, error) {
 // prepareServer returns the function that serves the API until the process ends. Only gateways serve readers.
 func (b *backend) prepareServer() (serve func(net.Listener) error) {
 	p := b.follower.Process
-	portCapacity := connlimit.GetBudget().RPCCount
+	portCapacity := connlimit.GetBudget().RPCCount - b.follower.getClusterPortCapacity()
 	server := jsonrpc.NewServer(jsonrpc.Options{
 		Limits:         p.RPCLimits,
 		Logger:         p.Logger,
@@ -69,8 +72,14 @@ func (b *backend) prepareServer() (serve func(net.Listener) error) {
 	walletapi.Register(server, b, walletapi.Options{Version: shell.GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
 	if p.ID.Role == wire.RoleGateway {
 		readers := readerapi.Register(server, b, readerapi.Options{Limits: p.ReaderLimits})
-		p.RunTask(func() { readers.Run(p.Context) })
+		if !p.IsLightGateway() {
+			p.RunTask(func() { readers.Run(p.Context) })
+		}
 	}
+	if p.IsLightGateway() {
+		b.follower.forwardToReplicas(server)
+	}
+	b.server.Store(server)
 	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.
 	p.Drains = append(p.Drains, func(ctx context.Context) {
 		defer time.AfterFunc(paymentDrainTimeout, b.follower.endCalls).Stop()

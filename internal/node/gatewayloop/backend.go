@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/api/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
@@ -31,15 +32,19 @@ type backend struct {
 	// submittedAt is the time of the last Submit.
 	submittedAt atomic.Int64
 	isListening atomic.Bool
+	// server is set before isListening.
+	server atomic.Pointer[jsonrpc.Server]
 }
 
 func NewBackend(f *Loop) *backend {
 	b := &backend{follower: f, barriers: newProbePacer(f, &f.barrierAt), reports: newProbePacer(f, &f.reportsAt), lookups: lookupguard.New(int(f.getFilterBytes()))}
 	b.certificates = newCertificateCache()
-	if f.ID.Role == wire.RoleGateway {
+	if f.ID.Role == wire.RoleGateway && !f.IsLightGateway() {
 		f.RunTask(func() { b.lookups.Follow(f.Context, b) })
 	}
-	f.RunTask(f.fillVoidCache)
+	if !f.IsLightGateway() {
+		f.RunTask(f.fillVoidCache)
+	}
 	b.filter = newSenderFilter(f.Genesis.ChainID, b.isUnfunded)
 	f.MonitorBackend(monitoredBackend{b})
 	return b

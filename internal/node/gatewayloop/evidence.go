@@ -51,6 +51,9 @@ func (f *Loop) listEvidence() (held heldEvidence) {
 	best := tree.Best()
 	shared := tree.FindCommonAncestor(best, view.Head())
 	held.entries = slices.Concat(held.entries, view.Tail, tree.GetPath(shared.Sequence, best))
+	if replica.IsLight() {
+		held.entries = nil
+	}
 	first := view.Final.Block + 1 - uint64(len(view.Blocks))
 	for block := first; block <= max(best.Block, view.Head().Block); block++ {
 		held.certificates = append(held.certificates, replica.GetCertificates(block))

@@ -106,7 +106,7 @@ func (f *Loop) Initialize(
 	defer f.mutex.Unlock()
 	f.Keys.Final.SetChanges(state.GetSchedule().Changes)
 	limits := replica.DefaultLimits
-	if f.ID.Role == wire.RoleGateway {
+	if f.ID.Role == wire.RoleGateway && !f.IsLightGateway() {
 		limits.CacheBytes = int(f.PaymentCacheBytes - f.getFilterBytes())
 	}
 	f.Machine = gateway.New(gateway.Options{

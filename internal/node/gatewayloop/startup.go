@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
@@ -32,11 +33,12 @@ func (b *backend) waitUntilServing(ctx context.Context, hasProducerLink func() b
 	}
 }
 
-// monitoredBackend keeps the readiness check failing until the port is open.
+// monitoredBackend keeps the readiness check failing until the port is open, and on a light gateway while no replica is
+// fresh.
 type monitoredBackend struct{ *backend }
 
 func (m monitoredBackend) GetFreshness() chainview.Freshness {
-	if !m.isListening.Load() {
+	if !m.isListening.Load() || m.server.Load().GetReplicaLevel() < jsonrpc.LevelFresh {
 		return chainview.Freshness{}
 	}
 	return m.backend.GetFreshness()

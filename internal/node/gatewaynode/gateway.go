@@ -23,6 +23,8 @@ func Start(p *shell.Process) error {
 	mesh := p.NewMesh(p.Registry, func(from wire.Address, message wire.Message) {
 		if from.Lane == wire.LaneLog {
 			relay.HandleMessage(from, message)
+		} else if excerpts, isExcerpts := message.(*wire.Excerpts); isExcerpts {
+			receiveExcerpts(follower, from, excerpts)
 		} else {
 			follower.Receive(from, message)
 		}
@@ -56,6 +58,17 @@ func Start(p *shell.Process) error {
 	backend.WatchLostChanges(directory.ConfigChangesPath())
 	backend.ServeAPIOnceLoaded(func() bool { return hasProducerLink(mesh, len(p.Producers)) })
 	return nil
+}
+
+// receiveExcerpts drops them on a gateway with a ledger, which gets them only if it was light before its restart.
+func receiveExcerpts(follower *gatewayloop.Loop, from wire.Address, excerpts *wire.Excerpts) {
+	if !follower.IsLightGateway() {
+		return
+	}
+	message := excerpts.Expand()
+	if message != nil && follower.AdmitProtocolVersion(message) {
+		follower.Receive(from, message)
+	}
 }
 
 func hasProducerLink(mesh *transport.Mesh, producerCount int) bool {

@@ -11,6 +11,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/shell"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
@@ -28,16 +30,31 @@ const (
 	minStoredAccountCount = 1 << 22
 )
 
+// stateSource is a *statefiles.GatewayState, which describes the methods, or a lightState.
+type stateSource interface {
+	Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error)
+	DownloadSnapshot(ctx context.Context) (*ledger.Ledger, *chain.Entry, error)
+	Append(block *chain.Block)
+	Run(ctx context.Context, source archiveapi.SnapshotSource)
+}
+
 // gatewayState gives a gateway's follower its first state, and the blocks or snapshots with which it catches up.
 type gatewayState struct {
 	follower  *gatewayloop.Loop
-	stored    *statefiles.GatewayState
+	stored    stateSource
 	downloads *archiveclient.CatchUp
+	// maxLagBlockCount is the lag from which it installs a snapshot.
+	maxLagBlockCount uint64
 	// maxReplayPaymentCount is set before the follower runs.
 	maxReplayPaymentCount uint64
 }
 
 func openGatewayState(f *gatewayloop.Loop, directory *datadir.Directory) (*gatewayState, error) {
+	state := &gatewayState{follower: f, downloads: f.Producers.NewCatchUp(f.Context), maxLagBlockCount: maxReplayBlockCount}
+	if f.IsLightGateway() {
+		state.stored, state.maxLagBlockCount = lightState{f}, maxLightReplayBlockCount
+		return state, nil
+	}
 	minAccountCount := minStoredAccountCount
 	if f.StoresState != nil && *f.StoresState {
 		minAccountCount = 0
@@ -47,7 +64,8 @@ func openGatewayState(f *gatewayloop.Loop, directory *datadir.Directory) (*gatew
 	stored, err := statefiles.OpenGatewayState(statefiles.Options{
 		Directory: directory.StatePath(), Genesis: f.Genesis, Logger: f.Logger, Remote: f.Producers, Verifier: f.Keys.Final,
 	}, minAccountCount)
-	return &gatewayState{follower: f, stored: stored, downloads: f.Producers.NewCatchUp(f.Context)}, err
+	state.stored = stored
+	return state, err
 }
 
 // runFollower restores the state, and runs the follower until the process ends.
@@ -70,7 +88,7 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 type stateRecorder struct {
 	replica.Archiver
 	process *shell.Process
-	stored  *statefiles.GatewayState
+	stored  stateSource
 }
 
 func (r stateRecorder) Append(block *chain.Block) {
@@ -86,7 +104,7 @@ func (g *gatewayState) downloadBlockOrSnapshot(ctx context.Context, number uint6
 	if status := g.follower.Monitor.Gateway.Load(); status != nil && status.KnownFinalHeight > number {
 		lagBlockCount = status.KnownFinalHeight - number
 	}
-	if lagBlockCount >= maxReplayBlockCount {
+	if lagBlockCount >= g.maxLagBlockCount {
 		return nil, g.installSnapshot()
 	}
 	block, err := g.downloads.GetBlock(ctx, number)

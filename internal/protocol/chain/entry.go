@@ -63,6 +63,8 @@ type Entry struct {
 	scanOnce  sync.Once
 	scanError error
 	records   *RecordTable
+
+	excerptSource excerptSource
 }
 
 // NewOpen returns a signed open entry.
@@ -146,6 +148,9 @@ func (e *Entry) Signature() Signature {
 
 // EstimateMemory returns the approximate number of bytes that a node uses to hold the decoded entry.
 func (e *Entry) EstimateMemory() int {
+	if e.IsExcerpt() {
+		return entryMemoryBytes + e.records.EstimateMemory()
+	}
 	return len(e.Encoded) + entryMemoryBytes + int(e.Count-e.FirstIndex)*paymentMemoryBytes
 }
 

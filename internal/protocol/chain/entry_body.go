@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -96,6 +97,9 @@ func (e *Entry) getSection() (_ sectionType, content []byte, _ error) {
 // getBody splits the body into its sections. In plainEntryFormat and configChangeEntryFormat, the whole body is the
 // content of one section.
 func (e *Entry) getBody() (entryBody, error) {
+	if e.IsExcerpt() {
+		return entryBody{}, errors.New("an excerpt has no body")
+	}
 	err := e.GetProtocolVersion().CheckSupport(e.Block)
 	if err != nil {
 		return entryBody{}, err

@@ -120,13 +120,16 @@ func (h *EntryHeader) appendEncoding(buffer []byte, format byte) []byte {
 }
 
 // decode reads the header of an encoded entry.
-func (h *EntryHeader) decode(encoded []byte) error {
-	minBytes := plainHeaderBytes + len(Signature{})
+func (h *EntryHeader) decode(encoded []byte) error { return h.decodeWithin(encoded, len(encoded)) }
+
+// decodeWithin is decode for the start of an entry of entryBytes.
+func (h *EntryHeader) decodeWithin(encoded []byte, entryBytes int) error {
+	headerBytes := plainHeaderBytes
 	if len(encoded) > 0 && encoded[0] == sectionedEntryFormat {
-		minBytes = sectionedHeaderBytes + len(Signature{})
+		headerBytes = sectionedHeaderBytes
 	}
-	if len(encoded) < minBytes {
-		return fmt.Errorf("%d bytes, expected at least %d", len(encoded), minBytes)
+	if len(encoded) < headerBytes || entryBytes < headerBytes+len(Signature{}) {
+		return fmt.Errorf("%d bytes, expected at least %d", len(encoded), headerBytes+len(Signature{}))
 	}
 	*h = EntryHeader{
 		Kind: Kind(encoded[1]), Producer: encoded[2], Solo: encoded[3] == 1,
@@ -154,7 +157,7 @@ func (h *EntryHeader) decode(encoded []byte) error {
 	}
 	isCountValid := h.Count == h.FirstIndex
 	if h.Kind == KindBatch {
-		isCountValid = h.Count > h.FirstIndex && int(h.Count-h.FirstIndex) <= len(encoded)/batchRecordOverheadBytes
+		isCountValid = h.Count > h.FirstIndex && int(h.Count-h.FirstIndex) <= entryBytes/batchRecordOverheadBytes
 	}
 	members, isValidSet := decodeMembers(h.Members)
 	isMember := isValidSet && members.Contains(h.Producer)

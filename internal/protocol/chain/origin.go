@@ -54,17 +54,6 @@ func (e *Entry) Runs() iter.Seq[Run] {
 	}
 }
 
-// DecodeRun returns the payments of one of the entry's Runs, without their CumulativeGasUsed.
-func (e *Entry) DecodeRun(run Run) ([]Payment, error) {
-	payments := make([]Payment, run.Count)
-	err := decodeRecords(&e.EntryHeader, run, payments)
-	if err != nil {
-		return nil, fmt.Errorf("%w: body of %s: %w", ErrMalformedEntry, e.Position(), err)
-	}
-	setHashes(payments)
-	return payments, nil
-}
-
 func decodeRun(encoded []byte) (origin Origin, count, byteCount uint32) {
 	origin = Origin{
 		Role: encoded[0], Index: binary.BigEndian.Uint16(encoded[1:]), Incarnation: binary.BigEndian.Uint32(encoded[3:]),

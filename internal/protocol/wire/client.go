@@ -61,6 +61,8 @@ type Probe struct {
 	PeersCoveredAt uint64 `proto:"11"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of a gateway's final view.
 	KeyDigest common.Hash `proto:"12"`
+	// IsLight asks for Excerpts in place of entries. Such a gateway answers no Fetch.
+	IsLight bool `proto:"20"`
 }
 
 // RemoveHeartbeats removes each heartbeat of the probe for which isInvalid returns true.

@@ -49,6 +49,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[RouteProbe](),
 	reflect.TypeFor[ConfigProposal](), reflect.TypeFor[KeyChanges](), reflect.TypeFor[KeyAttestation](),
 	reflect.TypeFor[VoidNotices](),
+	reflect.TypeFor[Excerpts](),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -113,6 +114,13 @@ func EstimateBytes(message Message) int {
 		byteCount += len(message.FinalityCertificates) * finalityCertificateBytes
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)
+		}
+	case *Excerpts:
+		for _, excerpt := range message.Entries {
+			byteCount += excerpt.EstimateBytes()
+		}
+		if message.Result != nil {
+			byteCount += EstimateBytes(message.Result)
 		}
 	case *Heartbeat:
 		byteCount += len(message.FinalityCertificates) * finalityCertificateBytes

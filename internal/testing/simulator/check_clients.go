@@ -199,7 +199,8 @@ func (c *cluster) checkPromises(f *follower) {
 func (c *cluster) findUnreportedVoid() string {
 	for _, void := range c.history.voids {
 		for n := range c.iterate(c.producers | c.gateways) {
-			if record, _ := n.follower.machine.Replica().GetPayment(void.Hash, false); !slices.Contains(record.Voided, void.Voided) {
+			record, _ := n.follower.machine.Replica().GetPayment(void.Hash, false)
+			if !n.isLight() && !slices.Contains(record.Voided, void.Voided) {
 				return fmt.Sprintf("%s does not report that payment %x lost its preconfirmed slot %v", n, void.Hash[:4], void.Voided)
 			}
 		}

@@ -44,6 +44,10 @@ func (c *cluster) checkProofs(f *follower) {
 		if !isFinal || given.payment.finalSlot != given.slot {
 			return isFinal
 		}
+		if f.node.isLight() && c.hasVoidMark(given.slot.Block) {
+			// A detached certificate needs all payments of its block. This one still has its finality proof.
+			return true
+		}
 		leaf := chain.FindPayment(c.history.blocks[given.slot.Block].Entries, given.slot).ComputeLeaf()
 		if f.proofs.archived[given.slot.Block].Select(given.slot.Index, leaf).IsEmpty() {
 			c.fail(CheckProof, "%s preconfirmed payment %s at %v, where it is final, and archived no certificate for it", f.node, given.payment, given.slot)

@@ -74,6 +74,7 @@ type call struct {
 	payment            *payment
 	node               *node
 	goal               chainview.Goal
+	timeout            time.Duration
 	startedAt, endedAt time.Duration
 	record             chainview.PaymentRecord
 	err                error
@@ -101,6 +102,8 @@ type clients struct {
 	avoided                nodeSet
 	isStopped              bool
 	readCount, statusCount int
+	// handOffCount counts the calls that a light gateway has repeated on the full one.
+	handOffCount int
 }
 
 // createWallets funds the wallets in the genesis, and returns the opening state.
@@ -241,7 +244,7 @@ func (c *cluster) submit(n *node, goal chainview.Goal, timeout time.Duration, pa
 	var calls []*call
 	var submissions []*chainview.Submission
 	for _, p := range payments {
-		made := &call{payment: p, node: n, goal: goal, startedAt: c.now}
+		made := &call{payment: p, node: n, goal: goal, timeout: timeout, startedAt: c.now}
 		calls, p.calls, f.calls = append(calls, made), append(p.calls, made), append(f.calls, made)
 		if c.tracer.Output != nil {
 			c.trace("client sends %s (wallet %x, nonce %d, goal %d, timeout %s) to %s", p, p.Sender[16:], p.Nonce, goal, timeout, n)
@@ -271,6 +274,9 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 	f.calls = slices.DeleteFunc(f.calls, func(other *call) bool { return other == made })
 	if c.tracer.Output != nil {
 		c.trace("%s answers %s: %s %v, error %v", f.node, p, record.Status, record.Slot, err)
+	}
+	if errors.Is(err, chainview.ErrNeedsReplica) && c.tryHandOff(made) {
+		return
 	}
 	c.checkAnswer(f, made)
 	if record.Status == chainview.StatusPreconfirmed {

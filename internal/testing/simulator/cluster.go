@@ -31,7 +31,9 @@ type settings struct {
 	// producerCount is 3 or 5. newCluster replaces 0 with defaultProducerCount.
 	producerCount int
 	gatewayCount  int
-	turnLength    uint64
+	// hasLightGateways makes all gateways but the first light.
+	hasLightGateways bool
+	turnLength       uint64
 	// blockByteLimit replaces the default of the genesis, unless it is 0.
 	blockByteLimit uint64
 	// protocolVersion is that of the genesis, or 0 for the newest.

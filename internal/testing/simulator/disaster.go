@@ -119,9 +119,10 @@ func (c *cluster) injectDisaster() *disaster {
 }
 
 // runDisaster ends early if the plan loses what no surviving disk held, because the ground truth has one final chain.
-func runDisaster(random *rand.Rand, producerCount int, hasPaymentTypes bool, tracer Tracer) *cluster {
-	parameters := drawDisasterSettings(random, producerCount)
-	parameters.hasPaymentTypes = hasPaymentTypes
+func runDisaster(random *rand.Rand, variant settings, tracer Tracer) *cluster {
+	parameters := drawDisasterSettings(random, variant.producerCount)
+	parameters.hasPaymentTypes = variant.hasPaymentTypes
+	parameters.hasLightGateways = variant.hasLightGateways
 	c := newCluster(random, parameters, tracer)
 	c.trace("settings %+v", c.settings)
 	c.runFor(c.drawDuration(1500*time.Millisecond, 3*time.Second))

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runFiveProducerSeeds stops at the first violation.
-func runFiveProducerSeeds(t *testing.T, firstSeed uint64, seedCount int) *Summary {
+// runSeedRange stops at the first violation.
+func runSeedRange(t *testing.T, firstSeed uint64, seedCount int) *Summary {
 	if isRaceEnabled {
 		t.Skip("a run has one goroutine, so the race detector only slows it")
 	}
@@ -29,7 +29,7 @@ func runFiveProducerSeeds(t *testing.T, firstSeed uint64, seedCount int) *Summar
 
 func TestRandomSeedsOfFiveProducers(t *testing.T) {
 	const seedCount = 600
-	summary := runFiveProducerSeeds(t, FirstFiveProducerSeed, seedCount)
+	summary := runSeedRange(t, FirstFiveProducerSeed, seedCount)
 	if summary.SeedCount == seedCount && min(summary.SoloEpochs, summary.Voids, summary.Rejections, summary.Reads) == 0 {
 		t.Errorf("the seeds left a part of the protocol unexercised: %+v", summary.Counts)
 	}
@@ -37,7 +37,7 @@ func TestRandomSeedsOfFiveProducers(t *testing.T) {
 
 func TestConfigurationChangesOfFiveProducers(t *testing.T) {
 	t.Parallel()
-	runFiveProducerSeeds(t, FirstFiveProducerChangeSeed, 8)
+	runSeedRange(t, FirstFiveProducerChangeSeed, 8)
 }
 
 func TestLossOfTheLeaderAndItsSuccessorVoidsNothingAndNeedsNoOperator(t *testing.T) {
@@ -70,7 +70,7 @@ func TestLossOfTheLeaderAndItsSuccessorVoidsNothingAndNeedsNoOperator(t *testing
 
 func TestFiveProducersRecoverFromALostMajority(t *testing.T) {
 	t.Parallel()
-	require.Positive(t, runFiveProducerSeeds(t, FirstFiveProducerRecoverySeed, 12).Recoveries)
+	require.Positive(t, runSeedRange(t, FirstFiveProducerRecoverySeed, 12).Recoveries)
 }
 
 func TestTwoSlowProducersOfFiveBothLoseTheirTurns(t *testing.T) {

@@ -48,7 +48,7 @@ func (n *node) startGateway() {
 			n.linkProcess.post(duration, download)
 			return
 		}
-		state, final := c.buildLedger(source.sealer.appendedHeight)
+		state, final := n.downloadState(source.sealer.appendedHeight)
 		n.linkProcess.post(duration, func(monotime.Time) { n.startFollower(state, final, nil) })
 	}
 	download(0)
@@ -72,16 +72,18 @@ func (f *follower) handleMessage(now monotime.Time, received *input) {
 	if sender := received.from.Node; sender.Role == wire.RoleBroker {
 		f.brokerSentAt[sender.Index] = max(f.brokerSentAt[sender.Index], received.sentAt)
 	}
-	f.machine.HandleMessage(now, received.from, received.message)
+	f.machine.HandleMessage(now, received.from, f.expandExcerpts(received.message))
 }
 
 func (f *follower) step(now monotime.Time) monotime.Time {
 	c, wakeAt := f.node.cluster, f.machine.Step(now)
 	if view := f.machine.Replica().View(); view != f.view {
 		c.checkView(f, view)
-		c.checkAccounts(f, view)
 		f.view = view
-		c.checkPromises(f)
+		if !f.node.isLight() {
+			c.checkAccounts(f, view)
+			c.checkPromises(f)
+		}
 		c.checkProofs(f)
 	}
 	for _, completion := range f.machine.TakeCompletions() {
@@ -111,9 +113,13 @@ func (f *follower) RequestBlock(number uint64) {
 		return
 	}
 	if source, duration := c.findArchive(n, number); source != nil && c.drawPercent(gatewaySnapshotPercent) {
-		state, final := c.buildLedger(source.sealer.appendedHeight)
+		state, final := n.downloadState(source.sealer.appendedHeight)
 		f.process.post(duration, func(now monotime.Time) {
 			c.trace("%s installs the snapshot of block %d", n, final.Block)
+			if n.isLight() {
+				// It cannot detach the certificates of the blocks that it skips.
+				f.proofs.owed = nil
+			}
 			f.machine.InstallSnapshot(now, state, final)
 			f.machine.HandleBlock(now, nil)
 		})

@@ -120,6 +120,9 @@ func (n *node) readGatewayMemory() *planner.Source {
 	for _, entry := range store.Entries {
 		blocks[entry.Block] = true
 	}
+	if replica.IsLight() {
+		store.Entries = nil
+	}
 	for _, block := range slices.Sorted(maps.Keys(blocks)) {
 		held := replica.GetCertificates(block)
 		if held.Attached != nil {

@@ -86,13 +86,15 @@ type Result struct {
 // Run runs the random faults and workload of fullSeed.
 func Run(fullSeed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(fullSeed, 0x5eed))
-	seed, hasPaymentTypes := fullSeed%FirstPaymentTypesSeed, fullSeed >= FirstPaymentTypesSeed
+	seed, hasPaymentTypes := fullSeed%FirstPaymentTypesSeed, fullSeed%FirstLightGatewaySeed >= FirstPaymentTypesSeed
+	hasLightGateways := fullSeed >= FirstLightGatewaySeed
 	producerCount := GetProducerCount(seed)
 	if seed >= FirstRecoverySeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerRecoverySeed {
-		return runDisaster(random, producerCount, hasPaymentTypes, tracer).buildResult(fullSeed)
+		variant := settings{producerCount: producerCount, hasPaymentTypes: hasPaymentTypes, hasLightGateways: hasLightGateways}
+		return runDisaster(random, variant, tracer).buildResult(fullSeed)
 	}
 	parameters := settings{
-		producerCount: producerCount, hasPaymentTypes: hasPaymentTypes,
+		producerCount: producerCount, hasPaymentTypes: hasPaymentTypes, hasLightGateways: hasLightGateways,
 		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
 		limits:          replica.Limits{WindowBytes: drawElement(random, 1, replica.DefaultLimits.WindowBytes), StepPaymentCount: drawElement(random, 1, 1, 100)},
 		linkDelay:       drawElement(random, 50*time.Microsecond, 250*time.Microsecond, 2*time.Millisecond),

@@ -35,6 +35,9 @@ type statusLookup struct {
 
 // startStatusLookups asks f for the status of each of payments.
 func (f *follower) startStatusLookups(now monotime.Time, payments ...*payment) {
+	if f.node.isLight() {
+		return
+	}
 	details := [...]chainview.Detail{chainview.DetailStatus, chainview.DetailContent, chainview.DetailStatus, chainview.DetailPosition}
 	for _, p := range payments {
 		f.startStatusLookup(now, p, details[f.node.cluster.clients.statusCount%len(details)])

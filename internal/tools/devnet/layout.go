@@ -52,12 +52,19 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Metrics }, topology.Gateways, topology.Producers, topology.Brokers, topology.Verifiers)
 	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Admin }, topology.Gateways, topology.Producers, topology.Brokers, topology.Verifiers)
 	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Cluster }, topology.Producers, topology.Brokers, topology.Verifiers)
+	if chosen.LightGatewayCount > 0 {
+		fullCount := chosen.GatewayCount - chosen.LightGatewayCount
+		assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Cluster }, topology.Gateways[:fullCount])
+		for index := fullCount; index < chosen.GatewayCount; index++ {
+			topology.Gateways[index].IsLight = true
+		}
+	}
 	l.controlPort = chosen.BasePort + len(l.nodePorts)
 	if hasLinkFaults {
 		nodes := topology.ListNodes()
 		for _, dialer := range nodes {
 			for _, target := range nodes {
-				if isDialedBy(target, dialer) {
+				if l.isDialedBy(target, dialer) {
 					l.proxyPorts[[2]wire.NodeID{dialer, target}] = l.controlPort + 1 + len(l.proxyPorts)
 				}
 			}
@@ -70,7 +77,7 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	return l, nil
 }
 
-func isDialedBy(target, dialer wire.NodeID) bool {
+func (l *layout) isDialedBy(target, dialer wire.NodeID) bool {
 	switch dialer.Role {
 	case wire.RoleProducer:
 		return target.Role == wire.RoleProducer && target != dialer
@@ -79,7 +86,8 @@ func isDialedBy(target, dialer wire.NodeID) bool {
 	case wire.RoleVerifier:
 		return target.Role == wire.RoleProducer
 	default:
-		return target.Role != wire.RoleGateway
+		return target.Role != wire.RoleGateway ||
+			l.topology.Gateways[dialer.Index].IsLight && l.topology.HasClusterPort(target)
 	}
 }
 
@@ -100,8 +108,12 @@ func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 		}
 	}
 	for dialerAndTarget, port := range l.proxyPorts {
-		if target := dialerAndTarget[1]; dialerAndTarget[0] == node && target.Role == wire.RoleVerifier {
+		switch target := dialerAndTarget[1]; {
+		case dialerAndTarget[0] != node:
+		case target.Role == wire.RoleVerifier:
 			file.Verifiers[target.String()] = formatEndpoint(port)
+		case target.Role == wire.RoleGateway:
+			file.Replicas[target.String()] = formatEndpoint(port)
 		}
 	}
 	return file

@@ -46,6 +46,8 @@ type Manifest struct {
 	WalletCount int `json:"wallets"`
 	// HasLinkFaults is set if the links go through the fault proxies.
 	HasLinkFaults bool `json:"faults"`
+	// LightGatewayCount is the number of the last gateways that have no ledger.
+	LightGatewayCount int `json:"lightGateways,omitempty"`
 	// IsPrivate is set if balances and payments need a token.
 	IsPrivate bool `json:"private"`
 	// SupervisorPID is the process of "devnet up", which also runs the proxies.

@@ -34,8 +34,10 @@ type settings struct {
 	BrokerCount    int    `json:"brokers"`
 	GatewayCount   int    `json:"gateways"`
 	VerifierCount  int    `json:"verifiers,omitempty"`
-	BasePort       int    `json:"basePort"`
-	IsPrivate      bool   `json:"private,omitempty"`
+	// LightGatewayCount is the number of the last gateways that have no ledger.
+	LightGatewayCount int  `json:"lightGateways,omitempty"`
+	BasePort          int  `json:"basePort"`
+	IsPrivate         bool `json:"private,omitempty"`
 }
 
 func digestBalances(rows []allocation.Row) string {
@@ -93,6 +95,7 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 			membership.DefaultSize, membership.LargeSize, true},
 		{"--brokers", options.BrokerCount, &chosen.BrokerCount, 1, chain.MaxBrokerCount, true},
 		{"--gateways", options.GatewayCount, &chosen.GatewayCount, 1, PortCount, false},
+		{"--light-gateways", options.LightGatewayCount, &chosen.LightGatewayCount, 0, PortCount, false},
 		{"--verifiers", options.VerifierCount, &chosen.VerifierCount, 0, PortCount, false},
 		{"--base-port", options.BasePort, &chosen.BasePort, 1, math.MaxUint16 - PortCount + 1, false},
 	} {
@@ -106,6 +109,10 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 		default:
 			*flag.value = *flag.given
 		}
+	}
+	if chosen.LightGatewayCount >= chosen.GatewayCount {
+		return chosen, fmt.Errorf("--light-gateways is %d, expected fewer than the %d gateways, so that one has a ledger",
+			chosen.LightGatewayCount, chosen.GatewayCount)
 	}
 	if options.IsPrivate != nil {
 		chosen.IsPrivate = *options.IsPrivate

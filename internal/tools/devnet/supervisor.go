@@ -35,14 +35,15 @@ type Options struct {
 	// Executable is the program that has the commands producer, broker, gateway and verifier.
 	Executable string
 	// CommandName is how the user calls that program, for the suggested commands.
-	CommandName   string
-	WalletCount   *int
-	ProducerCount *int
-	BrokerCount   *int
-	GatewayCount  *int
-	VerifierCount *int
-	BasePort      *int
-	IsPrivate     *bool
+	CommandName       string
+	WalletCount       *int
+	ProducerCount     *int
+	BrokerCount       *int
+	GatewayCount      *int
+	LightGatewayCount *int
+	VerifierCount     *int
+	BasePort          *int
+	IsPrivate         *bool
 	// AllowedOrigins applies to a private devnet. A public one allows every origin.
 	AllowedOrigins access.Origins
 	BalancesFile   string
@@ -296,12 +297,13 @@ func (s *supervisor) reportExit(process *nodeProcess, exitStatus string) {
 
 func (s *supervisor) buildManifest() *Manifest {
 	manifest := &Manifest{
-		ChainID:       s.cluster.Genesis.ChainID,
-		GenesisFile:   filepath.Join(s.directory, provision.GenesisName),
-		WalletCount:   s.settings.WalletCount,
-		IsPrivate:     s.settings.IsPrivate,
-		HasLinkFaults: s.options.HasLinkFaults,
-		SupervisorPID: os.Getpid(),
+		ChainID:           s.cluster.Genesis.ChainID,
+		GenesisFile:       filepath.Join(s.directory, provision.GenesisName),
+		WalletCount:       s.settings.WalletCount,
+		IsPrivate:         s.settings.IsPrivate,
+		LightGatewayCount: s.settings.LightGatewayCount,
+		HasLinkFaults:     s.options.HasLinkFaults,
+		SupervisorPID:     os.Getpid(),
 	}
 	for _, process := range s.processes {
 		manifest.Nodes = append(manifest.Nodes, process.describe())

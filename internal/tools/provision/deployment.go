@@ -191,6 +191,9 @@ func (d *Deployment) AddNode(role wire.Role, machine Machine) (wire.NodeID, erro
 	if err := d.setEndpoints(node, d.Topology.getMetricsEndpoint(node), d.Topology.getClusterEndpoint(node)); err != nil {
 		return node, err
 	}
+	if err := d.linkLightGateways(node); err != nil {
+		return node, err
+	}
 	return node, d.writeBundles([]wire.NodeID{node})
 }
 
@@ -228,18 +231,8 @@ func (d *Deployment) setEndpoints(node wire.NodeID, metricsEndpoint, clusterEndp
 	statusPattern := regexp.MustCompile(`(?m)^[ \t]*\[status_endpoints\].*\n`)
 	verifiersPattern := regexp.MustCompile(`(?m)^[ \t]*\[verifiers\].*\n`)
 	linePattern := regexp.MustCompile(`(?m)^[ \t]*` + node.String() + `[ \t]*=.*\n?`)
-	for _, other := range d.Topology.ListNodes() {
-		path := filepath.Join(GetBundlePath(d.Directory, other), ConfigurationName)
-		contents, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if contents, err = config.ConvertToUTF8(contents); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		text := linePattern.ReplaceAllString(string(contents), "")
+	return d.editConfigurations(func(other wire.NodeID, text string) string {
+		text = linePattern.ReplaceAllString(text, "")
 		if metricsEndpoint != "" {
 			text = statusPattern.ReplaceAllString(text, fmt.Sprintf("${0}%s = '%s'\n", node, metricsEndpoint))
 		}
@@ -249,6 +242,25 @@ func (d *Deployment) setEndpoints(node wire.NodeID, metricsEndpoint, clusterEndp
 			}
 			text = verifiersPattern.ReplaceAllString(text, fmt.Sprintf("${0}%s = '%s'\n", node, clusterEndpoint))
 		}
+		return text
+	})
+}
+
+// editConfigurations replaces the text of each node's configuration, if its bundle exists.
+func (d *Deployment) editConfigurations(edit func(node wire.NodeID, text string) string) error {
+	for _, node := range d.Topology.ListNodes() {
+		path := filepath.Join(GetBundlePath(d.Directory, node), ConfigurationName)
+		contents, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		contents, err = config.ConvertToUTF8(contents)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		text := edit(node, string(contents))
 		if err := diskio.WriteFile(path, func(writer io.Writer) error { _, err := io.WriteString(writer, text); return err }); err != nil {
 			return err
 		}

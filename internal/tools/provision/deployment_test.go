@@ -195,6 +195,32 @@ func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
 	require.NotContains(t, producer.StatusEndpoints, "gateway-0")
 }
 
+func TestAddedGatewaysAreLinkedWithLightOnes(t *testing.T) {
+	directory := createDeployment(t)
+	deployment, err := provision.OpenDeployment(directory)
+	require.NoError(t, err)
+	load := func(index uint16) *config.Node {
+		path := filepath.Join(provision.GetBundlePath(directory, wire.Gateway(index)), provision.ConfigurationName)
+		node, err := config.Load(path)
+		require.NoError(t, err)
+		return node
+	}
+	require.Empty(t, load(0).ClusterListen)
+	_, err = deployment.AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.3.1", IsLight: true})
+	require.NoError(t, err)
+	require.NotEmpty(t, load(0).ClusterListen)
+	require.Empty(t, load(1).ClusterListen)
+	require.ErrorContains(t, deployment.RemoveNode(wire.RoleGateway, "gateway-0"), "light is set on every gateway")
+
+	added := provision.Machine{Host: "10.0.3.2", Ports: provision.Ports{Cluster: 7700}}
+	_, err = deployment.AddNode(wire.RoleGateway, added)
+	require.NoError(t, err)
+	require.Len(t, load(1).Replicas, 2)
+	require.NoError(t, deployment.RemoveNode(wire.RoleGateway, "gateway-0"))
+	require.Equal(t, map[wire.NodeID]string{wire.Gateway(2): "10.0.3.2:7700"}, load(1).Replicas)
+	require.False(t, load(2).IsLightGateway())
+}
+
 func TestRemovalRevokesAGatewayWhoseBundleWasMoved(t *testing.T) {
 	directory := createDeployment(t)
 	deployment, err := provision.OpenDeployment(directory)

@@ -109,6 +109,8 @@ type Machine struct {
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Ports overrides Topology.Ports.
 	Ports Ports `toml:"ports,omitempty,inline"`
+	// IsLight marks a gateway without a ledger. The other gateways answer its reads.
+	IsLight bool `toml:"light,omitempty"`
 	// IsRemoved marks a gateway or a verifier that is gone. It stays in the list, so that no later node gets its name.
 	IsRemoved bool `toml:"removed,omitempty"`
 }
@@ -172,7 +174,8 @@ func (t *Topology) Validate() error {
 	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {
 		return err
 	}
-	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines(), t.validateSites())
+	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines(), t.validateLightGateways(),
+		t.validateSites())
 }
 
 func (t *Topology) getReadAccess() access.Mode { return cmp.Or(t.ReadAccess, access.ModePrivate) }
@@ -192,7 +195,8 @@ func (t *Topology) validateMachines() error {
 			number uint16
 			isUsed bool
 		}{
-			{"cluster", machine.Ports.Cluster, node.Role != wire.RoleGateway}, {"rpc", machine.Ports.RPC, node.Role.ServesWallets()},
+			{"cluster", machine.Ports.Cluster, t.HasClusterPort(node)},
+			{"rpc", machine.Ports.RPC, node.Role.ServesWallets()},
 			{"metrics", machine.Ports.Metrics, true}, {"admin", machine.Ports.Admin, true},
 		} {
 			if !port.isUsed {
@@ -311,10 +315,12 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	if node.Role.HasSigningKey() {
 		file.SigningKeyFile = SigningKeyName
 	}
-	if node.Role != wire.RoleGateway {
+	if t.HasClusterPort(node) {
 		file.ClusterListen = joinHostPort(machine.ListenHost, machine.Ports.Cluster)
-	} else {
+	}
+	if node.Role == wire.RoleGateway {
 		file.TrustedProxies = t.TrustedProxies
+		file.Replicas = t.listReplicaEndpoints(machine)
 	}
 	if node.Role.ServesWallets() {
 		file.RPCListen = joinHostPort(machine.ListenHost, machine.Ports.RPC)

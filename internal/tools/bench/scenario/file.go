@@ -42,6 +42,8 @@ type Scenario struct {
 	Description string `toml:"description"`
 	// ProducerCount, unless it is 0, is the only number of producers with which the steps have their effects.
 	ProducerCount int `toml:"producers"`
+	// LightGatewayCount is the number of light gateways for which the steps are written.
+	LightGatewayCount int `toml:"light_gateways"`
 	// Outage is the length of the scenario's long fault, which a caller may change.
 	Outage Duration `toml:"outage"`
 	// Repeats makes the steps run again and again until Outage has passed.

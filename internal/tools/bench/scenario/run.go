@@ -43,6 +43,10 @@ func (s *Scenario) Run(ctx context.Context, directory string, workload bench.Wor
 		return nil, nil, fmt.Errorf("scenario %s needs %d producers, but the devnet has %d: use --producers %[2]d",
 			s.Name, s.ProducerCount, count)
 	}
+	if s.LightGatewayCount != 0 && s.LightGatewayCount != manifest.LightGatewayCount {
+		return nil, nil, fmt.Errorf("scenario %s needs a devnet with --light-gateways %d, not %d",
+			s.Name, s.LightGatewayCount, manifest.LightGatewayCount)
+	}
 	cluster, err := bench.LoadDevnet(directory)
 	if err != nil {
 		return nil, nil, err

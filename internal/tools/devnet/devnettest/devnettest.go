@@ -43,6 +43,8 @@ type Options struct {
 	ProducerCount int
 	BrokerCount   int
 	GatewayCount  int
+	// LightGatewayCount of the gateways, the last ones, have no ledger.
+	LightGatewayCount int
 	// HasLinkFaults enables cut, delay, loss and freeze.
 	HasLinkFaults bool
 	// HasRaceDetector builds the nodes with -race even if the test is built without it.
@@ -80,6 +82,9 @@ func Start(t testing.TB, options Options) *Devnet {
 		"--gateways", strconv.Itoa(cmp.Or(options.GatewayCount, devnet.DefaultGatewayCount)),
 		"--faults=" + strconv.FormatBool(options.HasLinkFaults),
 	}, options.Arguments...)
+	if options.LightGatewayCount > 0 {
+		d.arguments = append(d.arguments, "--light-gateways", strconv.Itoa(options.LightGatewayCount))
+	}
 	RemoveVoteNotesAtCleanup(t, d.Directory)
 	t.Cleanup(d.cleanUp)
 	d.Resume()

@@ -69,7 +69,7 @@ func NewNetwork(ctx context.Context, nodes []Node) *Network {
 	}
 	for from := range n.nodes {
 		for to := range n.nodes {
-			if from != to && (from.Role != wire.RoleGateway || to.Role != wire.RoleGateway) {
+			if from != to && (n.nodes[from].Endpoint != "" || n.nodes[to].Endpoint != "") {
 				direction := new(path)
 				direction.Store(&conditions{replaced: make(chan struct{})})
 				n.paths[[2]wire.NodeID{from, to}] = direction

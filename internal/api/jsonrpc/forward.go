@@ -1,0 +1,207 @@
+package jsonrpc
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// A light gateway has no ledger, and passes most calls to a replica: a gateway that has one.
+//
+//  1. It applies its own limits to a call, and the rule of the method.
+//  2. It sends the call, with the client's address and token, to the replica with the best ServiceLevel. That replica
+//     applies all rules again, and waits for its own barrier, so the answer is the one that the client would get there.
+//  3. If the link ends, or the replica is stale and another is not, the next replica gets the call.
+
+// Replica is a gateway with a ledger, as a light gateway sees it.
+type Replica struct {
+	Name string
+	// Dial returns an authenticated connection to ServeLightGateways. protocol is one of ReplicaProtocols.
+	Dial func(ctx context.Context, protocol string) (net.Conn, error)
+}
+
+// linkClass separates the methods that may have large results from those that must not wait behind one.
+type linkClass uint8
+
+const (
+	linkForBriefCalls linkClass = iota
+	linkForLongCalls
+	linkClassCount
+)
+
+// forwarder holds the links of a light gateway.
+type forwarder struct {
+	replicas []Replica
+	// links has an element for each replica. A link is nil until it has delivered a response.
+	links [][linkClassCount]atomic.Pointer[replicaLink]
+}
+
+var errNoReplica = Errorf(CodeUnavailable, "unavailable: this gateway has no ledger, and reaches no gateway with one; "+
+	"try another node")
+
+// ForwardMethods makes replicas answer all methods but the payments and those of local, and connects to them.
+// Call it once, after all methods are registered and before Serve.
+func (s *Server) ForwardMethods(replicas []Replica, local ...string) {
+	f := &forwarder{replicas: replicas, links: make([][linkClassCount]atomic.Pointer[replicaLink], len(replicas))}
+	s.forwarder = f
+	for name, method := range s.methods {
+		isLocal := method.class == classPayment || slices.Contains(local, name) || strings.HasSuffix(name, "_unsubscribe")
+		if isLocal {
+			continue
+		}
+		class := linkForBriefCalls
+		if method.firstStage == StageAlone {
+			class = linkForLongCalls
+		}
+		method.handler = func(call *Call) ([]byte, error) { return f.forwardCall(call, class) }
+		if strings.HasSuffix(name, "_subscribe") {
+			method.handler = f.forwardSubscription
+		}
+		method.firstStage = StageAlone
+		method.isUnlimited = false
+		method.isForwarded = true
+	}
+	for index := range replicas {
+		for class := range linkClassCount {
+			go s.keepLink(&replicas[index], &f.links[index][class])
+		}
+	}
+}
+
+// GetReplicaLevel returns the best level among the replicas in reach. It is LevelFresh without ForwardMethods.
+func (s *Server) GetReplicaLevel() ServiceLevel {
+	if s.forwarder == nil {
+		return LevelFresh
+	}
+	candidates := s.forwarder.listCandidates(0, linkForBriefCalls)
+	if len(candidates) == 0 {
+		return LevelCutOff
+	}
+	return candidates[0].level
+}
+
+// candidate is a replica in reach.
+type candidate struct {
+	replica *Replica
+	link    *replicaLink
+	level   ServiceLevel
+}
+
+// listCandidates returns the best first. Among equals, each connection keeps to one, and the connections are spread.
+func (f *forwarder) listCandidates(connectionID uint64, class linkClass) []candidate {
+	candidates := make([]candidate, 0, len(f.replicas))
+	for offset := range uint64(len(f.replicas)) {
+		index := (connectionID + offset) % uint64(len(f.replicas))
+		if link := f.links[index][class].Load(); link != nil {
+			candidates = append(candidates, candidate{&f.replicas[index], link, ServiceLevel(link.level.Load())})
+		}
+	}
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.level, left.level) })
+	return candidates
+}
+
+// FinishOnReplica is Finish with a replica's answer to the same call, or with fallback if no replica answers.
+func (c *Call) FinishOnReplica(fallback error) {
+	server := c.exchange.session.server
+	server.workers.startTask(func() {
+		result, err := server.forwarder.forwardCall(c, linkForBriefCalls)
+		if _, isAnswer := err.(*replicaError); err != nil && !isAnswer { //nolint:errorlint // forwardCall wraps nothing.
+			err = fallback
+		}
+		c.Finish(result, err)
+	})
+}
+
+// replicaError is an error object from a replica.
+type replicaError struct{ object *Error }
+
+func (e *replicaError) Error() string { return e.object.Message }
+func (e *replicaError) Unwrap() error { return e.object }
+
+func parseReplicaError(encoded []byte) error {
+	var object struct {
+		Error
+		Data json.RawMessage `json:"data"`
+	}
+	err := json.Unmarshal(encoded, &object)
+	if err != nil {
+		return Errorf(CodeInternalError, "the replica's error is malformed: %v", err)
+	}
+	if object.Data != nil {
+		object.Error.Data = object.Data
+	}
+	return &replicaError{&object.Error}
+}
+
+func (f *forwarder) forwardCall(call *Call, class linkClass) ([]byte, error) {
+	session, token := call.exchange.session, call.getForwardedToken()
+	content := call.appendRequest([]byte(token))
+	if len(content) > maxForwardedBytes {
+		return nil, Errorf(CodeInvalidRequest, "request too large: a gateway without a ledger passes on at most %d bytes",
+			maxForwardedBytes)
+	}
+	request := forwardedRequest{
+		ConnectionID: session.connectionID, Client: session.client.As16(), Path: session.path,
+		TokenBytes: uint32(len(token)), BodyBytes: uint32(len(content) - len(token)),
+	}
+	var answer *forwardedAnswer
+	for _, next := range f.listCandidates(session.connectionID, class) {
+		if answer != nil && (!answer.NeedsFailover || next.level < LevelFresh) {
+			break
+		}
+		request.Delay = call.ProxyDelay() + time.Since(call.ArrivalTime())
+		received, err := next.link.exchange(call, request, content)
+		if call.Context().Err() != nil {
+			return nil, call.Context().Err()
+		}
+		if err == nil {
+			answer = &received
+		}
+	}
+	return call.takeAnswer(answer)
+}
+
+// takeAnswer returns the results of a Handler. answer is nil if no replica has given one.
+func (c *Call) takeAnswer(answer *forwardedAnswer) ([]byte, error) {
+	switch {
+	case answer == nil:
+		return nil, errNoReplica
+	case answer.refusal != nil:
+		return nil, answer.refusal
+	case answer.HasFailed:
+		return nil, parseReplicaError(answer.body)
+	case answer.IsStale:
+		c.MarkStale()
+	}
+	c.isAuthorized = true
+	return answer.body, nil
+}
+
+// getForwardedToken returns the session's token while it gives rights, so the replica grants no more than this node.
+func (c *Call) getForwardedToken() string {
+	if c.exchange.grant == nil {
+		return ""
+	}
+	return c.exchange.session.token
+}
+
+// appendRequest appends the call as a request of its own, with its condition.
+func (c *Call) appendRequest(buffer []byte) []byte {
+	// The method is a registered one, so its name needs no escape.
+	buffer = append(buffer, `{"jsonrpc":"2.0","id":1,"method":"`...)
+	buffer = append(append(buffer, c.request.method...), '"')
+	params := c.request.params
+	if c.request.condition != "" {
+		// cutCondition has left the comma before the condition.
+		params = params[:len(params)-len("]")] + "{" + c.exchange.session.server.conditionKey + ":" + c.request.condition + "}]"
+	}
+	if params != "" {
+		buffer = append(append(buffer, `,"params":`...), params...)
+	}
+	return append(buffer, '}')
+}

@@ -1,0 +1,110 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gorilla/websocket"
+	"github.com/tidwall/gjson"
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// subscribeTimeout bounds the connection to a replica and its response.
+	subscribeTimeout = 5 * time.Second
+	// maxRelayedBacklogBytes is the backlog of a client at which its replica's notifications stay unread. That replica
+	// then treats it as a slow reader.
+	maxRelayedBacklogBytes = 256 << 10
+	replicaLostReason      = "stale: this gateway has lost its replica; resume from your last cursor"
+)
+
+var pathNames = [...]string{pathDefault: "/", pathProvisional: "/provisional", pathWallet: "/wallet"}
+
+// forwardSubscription gives a subscription a WebSocket of its own to a replica, whose ID and notifications it relays.
+func (f *forwarder) forwardSubscription(call *Call) ([]byte, error) {
+	if !call.IsOnWebSocket() {
+		return nil, call.newNeedsWebSocketError()
+	}
+	for _, next := range f.listCandidates(call.ConnectionID(), linkForBriefCalls) {
+		source, response, err := call.subscribeAt(next)
+		if err != nil {
+			continue
+		}
+		var result []byte
+		if failure := response.Get("error"); failure.Exists() {
+			err = parseReplicaError([]byte(failure.Raw))
+		} else {
+			call.isAuthorized = true
+			result, err = call.subscribeWithID(response.Get("result").Str, frame{}, func(subscription *Subscription) {
+				subscription.relay(next.link.ctx, source)
+			})
+		}
+		if err != nil {
+			_ = source.Close()
+		}
+		return result, err
+	}
+	return nil, errNoReplica
+}
+
+// subscribeAt sends the call on a new WebSocket, and returns that and the response.
+func (c *Call) subscribeAt(target candidate) (*websocket.Conn, gjson.Result, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), subscribeTimeout)
+	defer cancel()
+	defer context.AfterFunc(target.link.ctx, cancel)()
+	session := c.exchange.session
+	header := http.Header{fasthttp.HeaderXForwardedFor: {session.client.String()}}
+	if token := c.getForwardedToken(); token != "" {
+		header.Set(fasthttp.HeaderAuthorization, "Bearer "+token)
+	}
+	dialer := websocket.Dialer{NetDialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return target.replica.Dial(ctx, httpProtocol)
+	}}
+	//nolint:bodyclose // The library's documentation says that the body needs no Close.
+	source, _, err := dialer.DialContext(ctx, "wss://"+target.replica.Name+pathNames[session.path], header)
+	if err != nil {
+		return nil, gjson.Result{}, err
+	}
+	source.SetReadLimit(int64(session.server.options.Limits.MaxConnectionQueueBytes))
+	keepOpen := context.AfterFunc(ctx, func() { _ = source.Close() })
+	var response []byte
+	err = source.WriteMessage(websocket.TextMessage, c.appendRequest(nil))
+	if err == nil {
+		_, response, err = source.ReadMessage()
+	}
+	if !keepOpen() || err != nil {
+		_ = source.Close()
+		return nil, gjson.Result{}, errors.Join(err, ctx.Err())
+	}
+	return source, gjson.ParseBytes(response), nil
+}
+
+// relay passes on the messages of source, and then its reason for closing. linkContext ends if the replica falls silent.
+func (s *Subscription) relay(linkContext context.Context, source *websocket.Conn) {
+	closeSource := func() { _ = source.Close() }
+	defer closeSource()
+	defer context.AfterFunc(s.ctx, closeSource)()
+	defer context.AfterFunc(linkContext, closeSource)()
+	for s.conn.WaitForDrain(s.ctx, maxRelayedBacklogBytes) == nil {
+		messageType, payload, err := source.ReadMessage()
+		closure, isClosure := errors.AsType[*websocket.CloseError](err)
+		switch {
+		case err == nil:
+			// The library's message types are the opcodes. An error here ends the subscription, and so the loop.
+			s.envelope.opCode = ws.OpCode(messageType)
+			_ = s.Notify(payload)
+		case s.ctx.Err() != nil:
+			return
+		case isClosure && closure.Code != websocket.CloseAbnormalClosure:
+			s.conn.closeWithStatus(ws.StatusCode(closure.Code), closure.Text)
+			return
+		default:
+			s.conn.Close(replicaLostReason)
+			return
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// A light gateway runs the same machine on excerpts: it gets every entry's header, but only its own payments, and has
+// no accounts. Its proofs of freshness, its certificates and its reverts therefore follow the same rules.
+//
+// It cannot see a copy of a payment that another node has submitted, nor read an account. Where a refusal's verdict
+// needs either, it ends the calls with chainview.ErrNeedsReplica, and the API repeats them on a full gateway.
+
+// isLight reports whether the view has only this node's payments.
+func (n *localNode) isLight() bool { return n.replica.IsLight() }
+
+// tryHandOff ends the calls of p if only a full gateway can judge its refusal, and reports whether it has.
+func (t *tracker) tryHandOff(now monotime.Time, p *payment) bool {
+	// An unanswered copy may have been sequenced, and a full gateway would then mark the original call as a repeat.
+	if !t.isLight() || p.isAccepted || p.unansweredCount > 0 {
+		return false
+	}
+	mayBeOutdated := p.isIndexed && !isPermanent(p.refusal.Code) && !t.dependencies.hasEarlierDependency(p)
+	if p.refusal.Code != wire.RefusalNonceTooLow && !mayBeOutdated {
+		return false
+	}
+	// The replica may answer with a preconfirmation, which a node that cannot reach the log must not give.
+	if !t.upstream.getProofs().Evaluate(now).Preconfirming {
+		return false
+	}
+	t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrNeedsReplica)
+	return true
+}
+
+// needsFinalRefusal reports whether the refusal of p for a used nonce must wait for the next final block. A light
+// gateway finds the copy of another node only in the history.
+func (t *tracker) needsFinalRefusal(p *payment) bool {
+	isFinal := p.refusal.At.Sequence <= t.replica.View().Final.Sequence
+	return t.isLight() && p.refusal.Code == wire.RefusalNonceTooLow && !isFinal
+}

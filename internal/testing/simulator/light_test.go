@@ -1,0 +1,48 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+func TestRandomSeedsWithLightGateways(t *testing.T) {
+	runSeedRange(t, FirstLightGatewaySeed, 300)
+	runSeedRange(t, FirstLightGatewaySeed+FirstPaymentTypesSeed, 40)
+	for _, first := range []uint64{FirstChangeSeed, FirstActivationSeed, FirstRecoverySeed, FirstFiveProducerSeed} {
+		runSeedRange(t, FirstLightGatewaySeed+first, 4)
+	}
+}
+
+func TestLightGatewayGetsOnlyItsOwnPaymentsAndHandsOffRepeats(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.hasLightGateways = true })
+	s.advance(time.Second)
+	full, light := s.getNode(wire.NodeID{Role: wire.RoleGateway}), s.getNode(wire.NodeID{Role: wire.RoleGateway, Index: 1})
+	s.clients.isStopped = true
+	s.advanceToSeal(50 * millisecond)
+	own, foreign := s.newTransfer(s.clients.wallets[0], 0), s.newTransfer(s.clients.wallets[1], 0)
+	s.submit(light, chainview.GoalConfirmed, time.Second, own)
+	s.submit(full, chainview.GoalConfirmed, time.Second, foreign)
+	s.advance(50 * millisecond)
+	require.Equal(t, chainview.StatusPreconfirmed, own.calls[0].record.Status)
+	require.False(t, own.calls[0].record.IsRepeat)
+	sequenced, _ := full.follower.machine.Replica().GetPayment(own.Hash, true)
+	require.Equal(t, sequenced.Payment, own.calls[0].record.Payment)
+	_, isInView := light.follower.machine.Replica().FindSlot(foreign.Hash)
+	require.False(t, isInView)
+
+	handOffCount := s.clients.handOffCount
+	s.submit(light, chainview.GoalConfirmed, time.Second, own, foreign)
+	s.advance(50 * millisecond)
+	require.Equal(t, handOffCount+1, s.clients.handOffCount)
+	for _, repeated := range []*call{own.calls[1], foreign.calls[1]} {
+		require.Equal(t, chainview.StatusPreconfirmed, repeated.record.Status)
+		require.True(t, repeated.record.IsRepeat)
+	}
+	s.endWithLoad()
+}

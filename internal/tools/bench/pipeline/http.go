@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxHTTPConnections bounds the requests in flight to one server.
+	// maxHTTPConnections bounds the requests in flight to one server. The wait of a further one counts in its latency.
 	maxHTTPConnections = 1024
 	maxQueuedRequests  = 1 << 14
 )
@@ -31,7 +31,8 @@ type httpConnection struct {
 // Its Close waits for the requests in flight.
 func NewHTTP(options Options) Connection {
 	c := &httpConnection{Options: options, client: &fasthttp.Client{
-		MaxConnsPerHost: max(maxHTTPConnections, options.HTTPPoolSize), MaxIdemponentCallAttempts: 1, NoDefaultUserAgentHeader: true,
+		MaxConnsPerHost: max(maxHTTPConnections, options.HTTPPoolSize), MaxConnWaitTimeout: options.Timeout,
+		MaxIdemponentCallAttempts: 1, NoDefaultUserAgentHeader: true,
 	}}
 	if options.HTTPPoolSize > 0 {
 		c.queue = make(chan []uint32, maxQueuedRequests)

@@ -1,8 +1,9 @@
 package walletapi
 
 import (
+	"sync"
+
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -11,6 +12,8 @@ import (
 )
 
 // This file encodes the receipts and logs of payments that have explicit effects.
+
+var bloomBuilders = sync.Pool{New: func() any { return new(chain.BloomBuilder) }}
 
 // appendVisibleReceipt is appendReceipt for a payment of any type.
 func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFee uint64, shown visibility) []byte {
@@ -33,14 +36,13 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 	buffer = append(buffer, `,"transfers":`...)
 	buffer = payment.Effects.AppendTransfersJSON(buffer, payment.Raw, shown.showsAddress)
 	buffer = append(buffer, `,"status":"0x1","contractAddress":null,"logs":[`...)
-	var bloom types.Bloom
+	builder := bloomBuilders.Get().(*chain.BloomBuilder)
+	defer bloomBuilders.Put(builder)
 	for logIndex, log := range iterateVisibleLogs(payment, shown) {
 		buffer = appendLog(appendSeparator(buffer), record, logIndex, log)
-		bloom.Add(log.Address[:])
-		for _, topic := range log.Topics {
-			bloom.Add(topic[:])
-		}
+		builder.AddLog(&log)
 	}
+	bloom := builder.TakeBloom()
 	return append(appendData(buffer, `],"logsBloom":`, bloom[:]), '}')
 }
 

@@ -47,6 +47,14 @@ func (d *draft) build() {
 	d.buildOnce.Do(func() { d.built.Store(chain.BuildBatch(d.header, d.payments, &d.accumulator)) })
 }
 
+// estimateWork returns the work of build in plain transfers. A transfer of an envelope costs at least as much as one.
+func (d *draft) estimateWork() (work int) {
+	for _, payment := range d.payments {
+		work += payment.CountCalls()
+	}
+	return work
+}
+
 // HasDraft reports whether an executed batch waits for TakeBatch.
 func (s *Sequencer) HasDraft() bool { return len(s.drafts) > 0 }
 
@@ -111,9 +119,9 @@ func (s *Sequencer) placeVerdicts(firstRefusal int) {
 }
 
 // TakeBuildTask returns the work of building the first draft, for another goroutine, once. It returns nil for a draft
-// of fewer than minPaymentCount payments.
+// of less work than minPaymentCount plain transfers.
 func (s *Sequencer) TakeBuildTask(minPaymentCount int) func() {
-	if len(s.drafts) == 0 || s.drafts[0].isDelegated || len(s.drafts[0].payments) < minPaymentCount {
+	if len(s.drafts) == 0 || s.drafts[0].isDelegated || s.drafts[0].estimateWork() < minPaymentCount {
 		return nil
 	}
 	s.drafts[0].isDelegated = true

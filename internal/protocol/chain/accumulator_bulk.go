@@ -15,6 +15,10 @@ const (
 	SubtreeLeafCount = 1 << subtreeLevel
 	// leafGroupCount is the number of leaves that are hashed together. Their nodes fit in the L1 cache.
 	leafGroupCount = 512
+	// Up to maxLeafTaskCount goroutines hash the transfers of a group's payments, each at least minTransfersPerTask. One
+	// would hash only about 1.5 million a second.
+	maxLeafTaskCount    = 4
+	minTransfersPerTask = 512
 )
 
 // levelBuffers holds two levels of the tree. Element 0 of each is kept free for the peak that precedes the nodes.
@@ -42,13 +46,37 @@ func (a *Accumulator) AddPayments(payments []Payment) (subtreeRoots []byte) {
 	defer levelBufferPool.Put(buffers)
 	for len(payments) > 0 {
 		count := min(len(payments), leafGroupCount-int(a.count%leafGroupCount))
-		for index := range payments[:count] {
-			buffers[0][1+index] = payments[index].ComputeLeaf()
-		}
+		computeLeaves(buffers[0][1:], payments[:count])
 		subtreeRoots = a.addLeafGroup(buffers, count, subtreeRoots)
 		payments = payments[count:]
 	}
 	return subtreeRoots
+}
+
+// computeLeaves sets the first of leaves to those of payments.
+func computeLeaves(leaves []common.Hash, payments []Payment) {
+	transferCount := 0
+	for index := range payments {
+		if recorded := payments[index].Effects; recorded != nil {
+			transferCount += len(recorded.Transfers)
+		}
+	}
+	taskCount := min(transferCount/minTransfersPerTask, maxLeafTaskCount)
+	if taskCount <= 1 {
+		for index := range payments {
+			leaves[index] = payments[index].ComputeLeaf()
+		}
+		return
+	}
+	var tasks sync.WaitGroup
+	for task := range taskCount {
+		tasks.Go(func() {
+			for index := len(payments) * task / taskCount; index < len(payments)*(task+1)/taskCount; index++ {
+				leaves[index] = payments[index].ComputeLeaf()
+			}
+		})
+	}
+	tasks.Wait()
 }
 
 // addLeafGroup adds the first leafCount leaves of buffers[0], and appends to subtreeRoots as AddPayments describes.

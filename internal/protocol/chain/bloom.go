@@ -14,9 +14,10 @@ import (
 // bloomBitsPerValue is the number of bits that an address or a topic sets in Ethereum's bloom.
 const bloomBitsPerValue = 3
 
-// bloomValues collects the addresses and topics of logs. Unlike types.Bloom.Add it hashes them several at a time, and
+// BloomBuilder collects the addresses and topics of logs. Unlike types.Bloom.Add it hashes them several at a time, and
 // skips a value that the previous log has at the same position, as the logs of a payout do with three of four.
-type bloomValues struct {
+// The zero value is ready.
+type BloomBuilder struct {
 	// values are parts of buffer, or of an array that it has outgrown.
 	values   [][]byte
 	buffer   []byte
@@ -24,14 +25,15 @@ type bloomValues struct {
 	hashes   []common.Hash
 }
 
-func (b *bloomValues) addLog(log *effects.Log) {
+// AddLog copies the address and the topics of log.
+func (b *BloomBuilder) AddLog(log *effects.Log) {
 	b.addValue(0, log.Address[:])
 	for index := range log.Topics {
 		b.addValue(1+index, log.Topics[index][:])
 	}
 }
 
-func (b *bloomValues) addValue(position int, value []byte) {
+func (b *BloomBuilder) addValue(position int, value []byte) {
 	if bytes.Equal(b.previous[position], value) {
 		return
 	}
@@ -40,8 +42,8 @@ func (b *bloomValues) addValue(position int, value []byte) {
 	b.values = append(b.values, b.previous[position])
 }
 
-// takeBloom returns the bloom of the values, and removes them.
-func (b *bloomValues) takeBloom() (bloom types.Bloom) {
+// TakeBloom returns the bloom of the values, and removes them.
+func (b *BloomBuilder) TakeBloom() (bloom types.Bloom) {
 	b.hashes = slices.Grow(b.hashes[:0], len(b.values))[:len(b.values)]
 	ComputeKeccaks(b.values, b.hashes)
 	for index := range b.hashes {
@@ -50,6 +52,6 @@ func (b *bloomValues) takeBloom() (bloom types.Bloom) {
 			bloom[types.BloomByteLength-1-bit/8] |= 1 << (bit % 8)
 		}
 	}
-	*b = bloomValues{values: b.values[:0], buffer: b.buffer[:0], hashes: b.hashes}
+	*b = BloomBuilder{values: b.values[:0], buffer: b.buffer[:0], hashes: b.hashes}
 	return bloom
 }

@@ -25,7 +25,7 @@ type ReceiptEncoder struct {
 
 	// logs is the RLP of the logs of one receipt, and values holds their addresses and topics.
 	logs   []byte
-	values bloomValues
+	values BloomBuilder
 }
 
 // AppendReceipt appends the encoding of the payment's receipt in Ethereum's receipt trie.
@@ -48,10 +48,10 @@ func (r *ReceiptEncoder) encodeBloomAndLogs(payment *Payment) []byte {
 	logs := writer.List()
 	for log := range payment.Effects.Logs(payment.Raw) {
 		writeLog(writer, &log)
-		r.values.addLog(&log)
+		r.values.AddLog(&log)
 	}
 	writer.ListEnd(logs)
-	bloom := r.values.takeBloom()
+	bloom := r.values.TakeBloom()
 	addBloom(&r.bloom, &bloom)
 	r.hasLogs = true
 	bloomHeader := emptyBloomAndLogs[:len(emptyBloomAndLogs)-len(bloom)-len(rlp.EmptyList)]
@@ -86,13 +86,13 @@ func writeLog(writer rlp.EncoderBuffer, log *effects.Log) {
 
 // ComputeBloom returns the bloom of the receipt of an executed payment.
 func (p *Payment) ComputeBloom() types.Bloom {
-	var values bloomValues
+	var values BloomBuilder
 	if p.Effects != nil {
 		for log := range p.Effects.Logs(p.Raw) {
-			values.addLog(&log)
+			values.AddLog(&log)
 		}
 	}
-	return values.takeBloom()
+	return values.TakeBloom()
 }
 
 // selectHeaderBloom returns the logsBloom of block, whose receipts have the union bloom. Headers and finality proofs

@@ -6,8 +6,9 @@
 package effects
 
 import (
-	"fmt"
+	"encoding/hex"
 	"iter"
+	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -90,15 +91,24 @@ func (e *Effects) selectTransfers(isOwn func(common.Address) bool) iter.Seq2[int
 // AppendTransfersJSON appends the APIs' array of the transfers that selectTransfers yields. signed is the transaction.
 func (e *Effects) AppendTransfersJSON(buffer, signed []byte, isOwn func(common.Address) bool) []byte {
 	buffer = append(buffer, '[')
-	separator := ""
+	firstLength := len(buffer)
 	for index, transfer := range e.selectTransfers(isOwn) {
-		buffer = fmt.Appendf(buffer, `%s{"index":"%#x","from":"%#x","to":"%#x","value":"%s","memo":"0x%x"`,
-			separator, index, transfer.From[:], transfer.To[:], transfer.Value.Hex(), transfer.Memo.GetBytes(signed))
-		if !transfer.IsNative() {
-			buffer = fmt.Appendf(buffer, `,"asset":"%#x"`, transfer.Asset[:])
+		if len(buffer) > firstLength {
+			buffer = append(buffer, ',')
 		}
-		buffer = append(buffer, '}')
-		separator = ","
+		buffer = strconv.AppendUint(append(buffer, `{"index":"0x`...), uint64(index), 16)
+		buffer = hex.AppendEncode(append(buffer, `","from":"0x`...), transfer.From[:])
+		buffer = hex.AppendEncode(append(buffer, `","to":"0x`...), transfer.To[:])
+		if transfer.Value.IsUint64() {
+			buffer = strconv.AppendUint(append(buffer, `","value":"0x`...), transfer.Value.Uint64(), 16)
+		} else {
+			buffer = append(append(buffer, `","value":"`...), transfer.Value.Hex()...)
+		}
+		buffer = hex.AppendEncode(append(buffer, `","memo":"0x`...), transfer.Memo.GetBytes(signed))
+		if !transfer.IsNative() {
+			buffer = hex.AppendEncode(append(buffer, `","asset":"0x`...), transfer.Asset[:])
+		}
+		buffer = append(buffer, `"}`...)
 	}
 	return append(buffer, ']')
 }

@@ -61,7 +61,8 @@ func (j *undoJournal) findNewestUndo(index uint32, record *accountRecord, minimu
 // locateNewestUndo returns the position that record.newestUndo stands for, and whether it is in the journal at or after minimum.
 func (j *undoJournal) locateNewestUndo(record *accountRecord, minimum uint64) (position uint64, isRetained bool) {
 	age := uint64(uint32(j.end) - record.newestUndo)
-	return j.end - age, age != 0 && age <= j.end-minimum
+	// An age of 0 wraps around, and so is not retained.
+	return j.end - age, age-1 < j.end-minimum
 }
 
 // findOldestUndo returns the undo record that holds the value of an account at a readable version, or

@@ -44,16 +44,36 @@ func (t *accountTable) prefetchSlots(index *accountIndex, first uint32, hashes [
 	return hashes
 }
 
+// loadNewestUndos takes at most PrefetchPaymentCount hints. It first collects the retained positions, because a
+// mispredicted branch between two loads would keep their misses from overlapping.
+//
 //go:noinline
 func (l *Ledger) loadNewestUndos(hints []accountHints) (sum uint32) {
+	var positions [prefetchCount + 1]uint64
+	count := 0
 	for _, hint := range hints {
 		for _, index := range [...]uint32{hint.sender, hint.receiver} {
-			if position, isRetained := l.journal.locateNewestUndo(l.accounts.getRecord(index), l.journal.start); isRetained {
-				sum += l.journal.getElement(position).subject
-			}
+			var isRetained bool
+			positions[count], isRetained = l.journal.locateNewestUndo(l.accounts.getRecord(index), l.journal.start)
+			count += convertToInt(isRetained)
 		}
 	}
+	var undos [prefetchCount]*undoRecord
+	for index, position := range positions[:count] {
+		undos[index] = l.journal.getElement(position)
+	}
+	for _, undo := range undos[:count] {
+		sum += undo.subject
+	}
 	return sum
+}
+
+// convertToInt compiles to code without a branch.
+func convertToInt(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 // loadJournaledRecords loads the accounts of the undo records from first up to end.

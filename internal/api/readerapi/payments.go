@@ -128,11 +128,11 @@ func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
 func (v *paymentVisitor) emitFinalPayments(from position, entries []*chain.Entry, end uint32) error {
 	seal, blockTime := getSealID(entries), entries[len(entries)-1].Seal().Header.Time
 	first := sort.Search(len(entries), func(index int) bool { return entries[index].Count > from.FinalCount })
-	for index, payment := range chain.IteratePayments(entries[first:]) {
+	for index, payment := range chain.SelectByParty(entries[first:], v.filter.contains) {
 		if index >= end {
 			break
 		}
-		if index >= from.FinalCount && v.isSelected(payment) {
+		if index >= from.FinalCount {
 			if err := v.emitFinalPayment(from, seal, blockTime, summarizePayment(payment), index); err != nil {
 				return err
 			}
@@ -153,9 +153,9 @@ func (v *paymentVisitor) emitFinalPayment(
 func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade confirmation) error {
 	start := from.Head.getEnd()
 	for entryIndex, entry := range entries {
-		for index, payment := range chain.IteratePayments(entries[entryIndex : entryIndex+1]) {
+		for index, payment := range chain.SelectByParty(entries[entryIndex:entryIndex+1], v.filter.contains) {
 			slot := chain.Slot{Block: entry.Block, Index: index}
-			if slot.Compare(start) < 0 || !v.isSelected(payment) {
+			if slot.Compare(start) < 0 {
 				continue
 			}
 			from.Head = newHeadBefore(entry, index+1)

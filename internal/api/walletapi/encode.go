@@ -234,11 +234,15 @@ func (b *blockContents) buildRecord(index uint32, payment *chain.Payment) chainv
 // measureSize returns the length of the block in Ethereum's RLP encoding: header, transactions, no uncles.
 func (b *blockContents) measureSize() uint64 {
 	var transactionsSize uint64
-	for _, payment := range chain.IteratePayments(b.entries) {
-		if getTransactionType(payment.Raw) == types.LegacyTxType {
-			transactionsSize += uint64(len(payment.Raw))
-		} else {
-			transactionsSize += rlp.BytesSize(payment.Raw)
+	for _, entry := range b.entries {
+		records := entry.Records()
+		for row := range records.Len() {
+			raw := records.GetRaw(row)
+			if getTransactionType(raw) == types.LegacyTxType {
+				transactionsSize += uint64(len(raw))
+			} else {
+				transactionsSize += rlp.BytesSize(raw)
+			}
 		}
 	}
 	return rlp.ListSize(uint64(len(chain.MustEncodeRLP(b.header))) + rlp.ListSize(transactionsSize) + rlp.ListSize(0))
@@ -256,8 +260,11 @@ func (b *blockContents) startBlock(bytesPerPayment int) []byte {
 
 func (b *blockContents) encodeWithHashes() ([]byte, error) {
 	buffer := b.startBlock(quotedHashBytes)
-	for _, payment := range chain.IteratePayments(b.entries) {
-		buffer = appendData(appendSeparator(buffer), "", payment.Hash[:])
+	for _, entry := range b.entries {
+		hashes := entry.Records().Hashes()
+		for row := range hashes {
+			buffer = appendData(appendSeparator(buffer), "", hashes[row][:])
+		}
 	}
 	return append(buffer, "]}"...), nil
 }

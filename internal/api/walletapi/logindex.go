@@ -38,19 +38,28 @@ func getPostingKey(address common.Address) (key uint32) {
 }
 
 func (x *logIndex) addPayments(entries []*chain.Entry) {
-	for paymentIndex, payment := range chain.IteratePayments(entries) {
-		if payment.Effects == nil || payment.Effects.CountLogs() == 0 {
-			continue
-		}
-		for party := range payment.Parties() {
-			x.postings = append(x.postings, logPosting{getPostingKey(party), paymentIndex})
-		}
-		for log := range payment.Effects.Logs(payment.Raw) {
-			x.postings = append(x.postings, logPosting{getPostingKey(log.Address), paymentIndex})
+	for _, entry := range entries {
+		records := entry.Records()
+		for _, row := range records.ListEffectRows() {
+			var payment chain.Payment
+			records.Decode(row, &payment)
+			x.addPayment(records.GetIndex(row), &payment)
 		}
 	}
 	x.postings = slices.Compact(x.postings)
 	slices.SortFunc(x.postings, func(a, b logPosting) int { return cmp.Compare(a.key, b.key) })
+}
+
+func (x *logIndex) addPayment(paymentIndex uint32, payment *chain.Payment) {
+	if payment.Effects.CountLogs() == 0 {
+		return
+	}
+	for party := range payment.Parties() {
+		x.postings = append(x.postings, logPosting{getPostingKey(party), paymentIndex})
+	}
+	for log := range payment.Effects.Logs(payment.Raw) {
+		x.postings = append(x.postings, logPosting{getPostingKey(log.Address), paymentIndex})
+	}
 }
 
 // findPayments returns ascending indexes that include each payment with logs that has one of addresses.

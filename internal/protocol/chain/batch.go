@@ -104,7 +104,13 @@ func (e *Entry) decodeBatch() ([]Payment, error) {
 			return nil, err
 		}
 	}
-	setHashes(payments)
+	if e.hasRecords.Load() {
+		for row := range payments {
+			payments[row].Hash = e.records.hashes[row]
+		}
+	} else {
+		setHashes(payments)
+	}
 	gasUsed := e.GasUsed
 	for index := len(payments) - 1; index >= 0; index-- {
 		payments[index].CumulativeGasUsed = gasUsed

@@ -63,6 +63,8 @@ type Entry struct {
 	scanOnce  sync.Once
 	scanError error
 	records   *RecordTable
+	// hasRecords is set once ScanBody has set records.
+	hasRecords atomic.Bool
 
 	excerptSource excerptSource
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"unsafe"
@@ -65,6 +66,7 @@ func (e *Entry) ScanBody() error {
 			return
 		}
 		e.records = table
+		e.hasRecords.Store(true)
 	})
 	return e.scanError
 }
@@ -286,4 +288,35 @@ func (t *RecordTable) AppendLeaves(leaves []common.Hash) []common.Hash {
 		leaves[first+row] = payment.ComputeLeaf()
 	}
 	return leaves
+}
+
+// SelectByParty is IteratePayments for the payments with a party for which isSelected is true. Among bare transfers it
+// decodes no other.
+func SelectByParty(entries []*Entry, isSelected func(common.Address) bool) iter.Seq2[uint32, *Payment] {
+	return func(yield func(uint32, *Payment) bool) {
+		for _, entry := range entries {
+			records := entry.Records()
+			for row := range records.Len() {
+				payment := records.decodeIfSelected(row, isSelected)
+				if payment != nil && !yield(records.GetIndex(row), payment) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t *RecordTable) decodeIfSelected(row int, isSelected func(common.Address) bool) *Payment {
+	sender, receiver := t.GetParties(row)
+	if t.rows[row].receiverOffset != 0 && !isSelected(*sender) && !isSelected(*receiver) {
+		return nil
+	}
+	var payment Payment
+	t.Decode(row, &payment)
+	for party := range payment.Parties() {
+		if isSelected(party) {
+			return new(payment)
+		}
+	}
+	return nil
 }

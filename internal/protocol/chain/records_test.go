@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"testing"
 
@@ -28,6 +29,7 @@ func requireTableMatchesPayments(t *testing.T, batch *Entry) {
 		require.Equal(t, expected.GetEffects(new(effects.Effects)), table.GetEffects(row, new(effects.Effects)))
 	}
 	require.False(t, received.hasPayments.Load(), "the table has decoded the whole batch")
+	require.Equal(t, batch.Payments(), received.Payments())
 }
 
 func newBatchOfAllTypes(t *testing.T) *Entry {
@@ -52,6 +54,16 @@ func TestRecordTableMatchesTheDecodedPayments(t *testing.T) {
 	requireTableMatchesPayments(t, batch)
 	rows := batch.Records().rows
 	require.True(t, slices.ContainsFunc(rows, func(row recordRow) bool { return row.receiverOffset != 0 }))
+}
+
+func TestSelectByPartyMatchesHasParty(t *testing.T) {
+	entries := []*Entry{newBatchOfAllTypes(t)}
+	for _, address := range []common.Address{testSender, testReceiver, {2}, {9}, {0xff, 0xff}} {
+		expected := maps.Collect(IteratePayments(entries))
+		maps.DeleteFunc(expected, func(_ uint32, payment *Payment) bool { return !payment.HasParty(address) })
+		selected := SelectByParty(entries, func(party common.Address) bool { return party == address })
+		require.Equal(t, expected, maps.Collect(selected))
+	}
 }
 
 func FuzzBareTransferMatchesTheDecoder(f *testing.F) {

@@ -32,7 +32,7 @@ type balance struct {
 	amount uint256.Int
 }
 
-func (o *overlay) reset() { *o = overlay{balances: o.balances[:0]} }
+func (o *overlay) resetOverlay() { *o = overlay{balances: o.balances[:0]} }
 
 // findWrite returns the result's write of key, or nil.
 func (x *Executor) findWrite(key *effects.Key) *effects.Write {

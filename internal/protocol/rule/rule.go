@@ -132,7 +132,7 @@ func (x *Executor) begin(payment *chain.Payment, sender common.Address) {
 		Transfers: x.result.Transfers[:0], Writes: x.result.Writes[:0], Events: x.result.Events[:0],
 	}
 	x.output = nil
-	x.overlay.reset()
+	x.resetOverlay()
 }
 
 func (x *Executor) cloneResult() *effects.Effects {

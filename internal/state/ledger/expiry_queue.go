@@ -23,9 +23,9 @@ type (
 	expiryKey    effects.Key
 )
 
-func (s expirySecond) isBefore(other expirySecond) bool { return s < other }
+func (s expirySecond) IsBefore(other expirySecond) bool { return s < other }
 
-func (k expiryKey) isBefore(other expiryKey) bool { return bytes.Compare(k[:], other[:]) < 0 }
+func (k expiryKey) IsBefore(other expiryKey) bool { return bytes.Compare(k[:], other[:]) < 0 }
 
 func (q *expiryQueue) addKey(key *effects.Key, expiresAt uint32) {
 	second := expirySecond(expiresAt)
@@ -67,10 +67,10 @@ func (q *expiryQueue) clone() expiryQueue {
 }
 
 // minHeap implements heap.Interface. It uses only heap.Fix, because heap.Push and heap.Pop allocate for each element.
-type minHeap[Element interface{ isBefore(Element) bool }] []Element
+type minHeap[Element interface{ IsBefore(Element) bool }] []Element
 
 func (h *minHeap[Element]) Len() int                    { return len(*h) }
-func (h *minHeap[Element]) Less(first, second int) bool { return (*h)[first].isBefore((*h)[second]) }
+func (h *minHeap[Element]) Less(first, second int) bool { return (*h)[first].IsBefore((*h)[second]) }
 func (h *minHeap[Element]) Push(any)                    { panic("use addElement") }
 func (h *minHeap[Element]) Pop() any                    { panic("use removeFirst") }
 

@@ -38,6 +38,16 @@ var disableHeightDeadline = patch{"producer/rotation/step.go", "if m.mustSealNew
 
 var mutations = []mutation{
 	{
+		name:    "a gateway does not look for another hash of an intent",
+		patches: []patch{{"gateway/intent.go", "p.refusal.Sender)", "common.Address{})"}},
+		test:    "TestVoidedPaymentIsRejectedAfterItsOtherHashOrAFreeze", check: CheckAnswer,
+	},
+	{
+		name:    "the ledger forgets an expiring nonce",
+		patches: []patch{{"protocol/rule/nonces.go", "uint256.Int{1}, uint32(validBefore))", "uint256.Int{}, 0)"}},
+		test:    "TestVoidedPaymentIsRejectedAfterItsOtherHashOrAFreeze", check: CheckOutcome,
+	},
+	{
 		name:    "a gateway takes another gateway's copy for its own",
 		patches: []patch{{"gateway/repeats.go", " || p.knownOrigin != t.origin", ""}},
 		test:    "TestLaggingGatewayMarksTheRepeatsBesideASyncCall", check: CheckRepeat,

@@ -117,6 +117,10 @@ func (r *run) fetchChainParameters(ctx context.Context) (*feeTerms, error) {
 			return err
 		}
 		r.history.Genesis, terms.feeCap = genesis, gasPrice.ToInt()
+		// The suggested tip is random, and may exceed a base fee that is 0 or small.
+		if terms.tipCap.Cmp(terms.feeCap) > 0 {
+			terms.feeCap = terms.tipCap
+		}
 		return genesis.Validate()
 	})
 }

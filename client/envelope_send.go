@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
@@ -126,7 +127,7 @@ func (v *FinalView) findSettlement(ctx context.Context, signed *SignedEnvelope) 
 		}
 	}
 	if reason == nil {
-		return v.lookUpHash(ctx, signed)
+		return v.lookUpAnyHash(ctx, signed)
 	}
 	// The bytes can no longer execute, so a send only asks. Unlike a status, it finds the payment under any hash.
 	// A node gives a permanent refusal only once its own final block shows the reason.
@@ -161,6 +162,20 @@ func (e *SignedEnvelope) completeSignatures() (*SignedEnvelope, error) {
 		return nil, err
 	}
 	return e.Sponsor(key, e.content.ChainID)
+}
+
+// lookUpAnyHash is lookUpHash, and may also find the payment with another hash. A private node hides that from a caller
+// without the sender's token, so a nil result says nothing.
+func (v *FinalView) lookUpAnyHash(ctx context.Context, signed *SignedEnvelope) (*Result, error) {
+	settled, err := v.lookUpHash(ctx, signed)
+	if settled != nil || err != nil {
+		return settled, err
+	}
+	status, err := v.getPaymentStatus(ctx, envelope.ComputeIntentID(signed.content.ComputeSenderDigest(), signed.sender))
+	if err == nil && status.Status == StatusFinal {
+		return newFinalResult(status.ExecutedHash, status.Position), nil
+	}
+	return nil, context.Cause(ctx)
 }
 
 // lookUpHash returns nil unless the status of the hash of signed settles the payment.

@@ -143,5 +143,10 @@ func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	redactReason(call.Grant(), &record)
-	return appendStatus(make([]byte, 0, statusBytes), &record, a.getHeldView().Final.Seal().Header.Time), nil
+	status := appendStatus(make([]byte, 0, statusBytes), &record, a.getHeldView().Final.Seal().Header.Time)
+	if record.Payment != nil && record.Payment.Hash != hash {
+		// hash is the intent ID of that envelope.
+		status = append(appendData(status[:len(status)-len("}")], `,"executedHash":`, record.Payment.Hash[:]), '}')
+	}
+	return status, nil
 }

@@ -6,10 +6,12 @@
 
 | Part | Was | Is |
 | --- | --- | --- |
-| Finality slots | A slot holds 248 bytes. Three signatures in RLP take up to 262, and the encoder cut off the rest without an error. | Three signatures are packed into one string, 246 bytes at block 2^40. A value that does not fit is an error. A larger slot was rejected: it needed the genesis in every reader of those files. |
+| Finality slots | A slot holds 248 bytes. Three signatures in RLP take up to 262, and the encoder cut off the rest without an error. | They were packed into one string, and a value that did not fit became an error. Segments have since replaced the slots. |
 | TypeScript and audit verifiers | Constants 2 and 3 | The genesis gives both. A proof without `members` means three producers, so a chain of five refuses it even with three valid signatures. The new vectors include that case. |
 | `ZanzibarProducerQuorumAtRisk` | Fewer than 3 voters, which of five fires only after payments have stopped | No more voters than `zanzibar_producer_quorum` |
 | `restart_nodes` | Needed every other producer | Needs a quorum without the node, so five can be maintained while one is down |
+| A replaced disk's readiness | Compared its proofs with every peer. With another of five down, it voted but never became ready, and refused backups. | Three peers suffice if their own histories are complete. Counting any three would miss a certificate whose holders are two replaced disks and the silent peer. |
+| The status page | Drew a rotation of three. Only a screenshot showed that. | Takes the number from the genesis |
 | Fitness to lead | Compared a producer with its slowest peer | [promise-120](promise-120-two-slow-producers-excuse-each-other.md) |
 | The planner of `zanzibar recover`, configuration changes, `zanzibar check` | Already asked `membership`, or counted nodes | Unchanged, and now tested with five |
 
@@ -25,6 +27,6 @@ A new target, the longest pause anywhere in the run, showed 740 ms. It came abou
 
 ## Not done
 
-- A replaced producer compares its proofs with every peer. With another of five down for good, it votes, but `zanzibar_producer_missing_blocks` stays above 0.
+- Giving up a block that no peer has still needs the answers of all peers.
 - `getEarliestSealTime` needs every peer, so with one of five down each read of `latest` waits for a barrier, as with one of three.
 - Not simulated with five: a replaced machine that still runs, and the activation of a protocol version.

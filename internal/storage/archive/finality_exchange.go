@@ -160,7 +160,7 @@ func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) 
 	switch err := s.segments.WriteFinality(slices.DeleteFunc(missing, archiveclient.IsIncomplete)); {
 	case err == nil && lookupError == nil:
 		return fillComplete, nil
-	case err == nil && answerCount == s.options.Remote.CountProducers():
+	case err == nil && answerCount == s.options.Remote.CountAskedProducers(ctx):
 		return fillExhausted, nil
 	default:
 		return fillPartial, err

@@ -203,6 +203,7 @@ func (s *Store) GetGenesis() *chain.Genesis { return s.options.Genesis }
 func (s *Store) GetStatus() archiveapi.Status {
 	return archiveapi.Status{
 		Floor: s.GetCompleteFloor(), Height: s.state.Height.Load(), BlockCost: s.state.GetRecentBlockCost(),
+		IsComplete: !s.proofCopy.isPending.Load(),
 	}
 }
 

@@ -19,7 +19,8 @@ const (
 )
 
 // proofCopy is the progress of a disk in copying the certificates and finality signatures of its peers. A missing
-// certificate looks like a block without one, so only a comparison with every peer shows that the copy is complete.
+// certificate looks like a block without one, so the copy is complete only after a comparison with every peer, or with
+// complete peers that include a member of every quorum.
 type proofCopy struct {
 	isPending atomic.Bool
 	// copiedHeight is the block up to which that comparison has succeeded since the start.
@@ -102,7 +103,7 @@ func (s *Store) copyProofs(ctx context.Context) error {
 		progress.firstFailedBlock = 0
 	}
 	progress.mu.Unlock()
-	statuses, err := s.options.Remote.ListStatuses(ctx)
+	statuses, ctx, err := s.options.Remote.ListSufficientStatuses(ctx, s.options.Genesis.Members().BlockingSize())
 	if err != nil {
 		return err
 	}

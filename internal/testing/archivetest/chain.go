@@ -37,7 +37,17 @@ func NewChain(t testing.TB, height int) *Chain { return NewForkedChain(t, height
 
 // NewForkedChain returns a chain that differs from that of NewChain from forkBlock on, or nowhere if that is 0.
 func NewForkedChain(t testing.TB, height, forkBlock int) *Chain {
+	return fillChain(t, newEmptyChain(t), height, forkBlock)
+}
+
+// NewChainOfFiveProducers is NewChain with five producers.
+func NewChainOfFiveProducers(t testing.TB, height int) *Chain {
 	built := newEmptyChain(t)
+	built.Network = chainfixture.NewNetworkOfSize(1, 5)
+	return fillChain(t, built, height, 0)
+}
+
+func fillChain(t testing.TB, built *Chain, height, forkBlock int) *Chain {
 	random, branch := rand.New(rand.NewPCG(1, 0)), built.Network.NewBranch()
 	branch.OpenQuorumEpoch()
 	for number := 1; number <= height; number++ {

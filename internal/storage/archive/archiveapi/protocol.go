@@ -106,6 +106,8 @@ type Status struct {
 	Height uint64
 	// BlockCost is the average of getReplayCost over recent blocks.
 	BlockCost uint64
+	// IsComplete is false while the producer may lack proofs that its peers have, as on a replaced disk.
+	IsComplete bool
 }
 
 type BlockNumber struct{ Number uint64 }

@@ -296,8 +296,9 @@ func collectAnswers[Answer any](ctx context.Context, c *Client, method string, a
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan outcome, len(c.producers))
-	for _, source := range c.producers {
+	sources := c.listAskedProducers(ctx)
+	outcomes := make(chan outcome, len(sources))
+	for _, source := range sources {
 		go func() {
 			result := outcome{source: source}
 			var received *response
@@ -308,7 +309,7 @@ func collectAnswers[Answer any](ctx context.Context, c *Client, method string, a
 			outcomes <- result
 		}()
 	}
-	for range c.producers {
+	for range sources {
 		result := <-outcomes
 		if result.err != nil {
 			failed.add(result.source, result.err)

@@ -124,8 +124,9 @@ func (c *Client) CollectSignatures(ctx context.Context, certificates []chain.Fin
 	ctx, cancel := context.WithTimeout(ctx, finalityLookupTimeout)
 	defer cancel()
 	blocks := history.Range{First: certificates[0].Block.Number, Last: certificates[len(certificates)-1].Block.Number}
-	outcomes := make(chan outcome, len(c.producers))
-	for _, source := range c.producers {
+	sources := c.listAskedProducers(ctx)
+	outcomes := make(chan outcome, len(sources))
+	for _, source := range sources {
 		go func() {
 			answer, err := c.fetchSignatures(ctx, source, blocks)
 			outcomes <- outcome{source, answer, err}
@@ -133,7 +134,7 @@ func (c *Client) CollectSignatures(ctx context.Context, certificates []chain.Fin
 	}
 	var failed failures
 	quorumSize := verifier.GetMembers(blocks.Last).QuorumSize()
-	for range c.producers {
+	for range sources {
 		var result outcome
 		select {
 		case result = <-outcomes:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -16,6 +17,39 @@ func (c *Client) CountProducers() int { return len(c.producers) }
 // ListStatuses waits for every producer. The error is nil only if all answered. An element may be nil.
 func (c *Client) ListStatuses(ctx context.Context) ([]*archiveapi.Status, error) {
 	return askAll(ctx, c, archiveapi.StatusMethod, &archiveapi.Query{}, func(*archiveapi.Status) bool { return false })
+}
+
+// omissionKey is set in a context whose questions to all producers leave out source, and do not fail for it.
+type omissionKey struct{ source *producer }
+
+func (c *Client) listAskedProducers(ctx context.Context) []*producer {
+	isOmitted := func(source *producer) bool { return ctx.Value(omissionKey{source}) != nil }
+	return slices.DeleteFunc(slices.Clone(c.producers), isOmitted)
+}
+
+// CountAskedProducers returns the number of endpoints that ctx does not omit.
+func (c *Client) CountAskedProducers(ctx context.Context) int { return len(c.listAskedProducers(ctx)) }
+
+// ListSufficientStatuses is ListStatuses that also succeeds once minCompleteCount producers have reported a complete
+// history. The context that it returns omits the producers that have not answered.
+func (c *Client) ListSufficientStatuses(
+	ctx context.Context, minCompleteCount int,
+) ([]*archiveapi.Status, context.Context, error) {
+	isEnough := func(*archiveapi.Status) bool { return false }
+	statuses, failed := collectAnswers(ctx, c, archiveapi.StatusMethod, &archiveapi.Query{}, isEnough)
+	completeCount := 0
+	for _, status := range statuses {
+		if status != nil && status.IsComplete {
+			completeCount++
+		}
+	}
+	if len(statuses) == 0 || len(failed.sources) > 0 && completeCount < minCompleteCount {
+		return nil, ctx, failed.summarize()
+	}
+	for _, source := range failed.sources {
+		ctx = context.WithValue(ctx, omissionKey{source}, true)
+	}
+	return statuses, ctx, nil
 }
 
 // ListInventories is ListStatuses for inventories.

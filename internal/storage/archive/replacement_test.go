@@ -149,27 +149,31 @@ func startWithoutProofsInSegments(t *testing.T, final *archivetest.Chain, peer a
 
 func TestOneOfFiveProducersCompletesItsHistoryFromThreeCompletePeers(t *testing.T) {
 	t.Parallel()
-	const height = 30
+	const first, height, retention = 21, 30, 10
 	final := archivetest.NewChainOfFiveProducers(t, height)
 	silent := startFilter(t, startProducer(t, final, Options{}), func(string) bool { return false })
 	var peers []*testProducer
 	endpoints := []archiveapi.Endpoint{silent}
 	for index := range uint8(3) {
-		peers = append(peers, startSigner(t, final, index+1, Options{Remote: newClient(final, silent)}).advance(height))
+		options := Options{RetentionBlocks: retention, Remote: newClient(final, silent)}
+		peers = append(peers, startSigner(t, final, index+1, options).advance(height))
 		endpoints = append(endpoints, startWithoutProofsInSegments(t, final, peers[index].endpoint))
 	}
 	// This peer was replaced too, so the silent one may hold the last copy of a certificate.
 	peers[2].proofCopy.isPending.Store(true)
 
-	options := Options{Directory: t.TempDir(), Remote: newClient(final, endpoints...), Signer: final.Network.Producers[0]}
+	options := Options{
+		Directory: t.TempDir(), RetentionBlocks: retention, Remote: newClient(final, endpoints...),
+		Signer: final.Network.Producers[0],
+	}
 	producer := restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run()
-	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(1, height) })
+	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(first, height) })
 	require.Never(t, func() bool { return producer.CountMissingBlocks() == 0 }, 500*time.Millisecond, 5*time.Millisecond)
 	peers[2].proofCopy.isPending.Store(false)
 	producer.waitForHistory()
 
 	producer = producer.restart(nil)
-	for _, certificate := range producer.segments.ReadFinality(history.Range{First: 1, Last: height}) {
+	for _, certificate := range producer.segments.ReadFinality(history.Range{First: first, Last: height}) {
 		require.Len(t, certificate.Signatures, 3)
 	}
 }

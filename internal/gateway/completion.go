@@ -65,8 +65,9 @@ func (c *Counters) countSuccess(status chainview.Status) {
 }
 
 func (c *Counters) countFailure(err error) {
+	_, needsReplica := errors.AsType[*chainview.NeedsReplicaError](err)
 	switch {
-	case errors.Is(err, chainview.ErrNeedsReplica):
+	case needsReplica:
 		// The gateway that repeats the call counts it.
 	case errors.Is(err, chainview.ErrUnavailable):
 		c.UnavailableCount++

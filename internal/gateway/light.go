@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -10,7 +12,12 @@ import (
 // no accounts. Its proofs of freshness, its certificates and its reverts therefore follow the same rules.
 //
 // It cannot see a copy of a payment that another node has submitted, nor read an account. Where a refusal's verdict
-// needs either, it ends the calls with chainview.ErrNeedsReplica, and the API repeats them on a full gateway.
+// needs either, it ends the calls with a chainview.NeedsReplicaError, and the API repeats them on a full gateway.
+// So it does for a payment that it cannot submit for lack of a quorum, because that one may have been accepted before.
+
+var errNeedsLedger = &chainview.NeedsReplicaError{
+	Fallback: fmt.Errorf("%w: only a gateway with a ledger can answer this call", chainview.ErrOutcomeUnknown),
+}
 
 // isLight reports whether the view has only this node's payments.
 func (n *localNode) isLight() bool { return n.replica.IsLight() }
@@ -29,7 +36,7 @@ func (t *tracker) tryHandOff(now monotime.Time, p *payment) bool {
 	if !t.upstream.getProofs().Evaluate(now).Preconfirming {
 		return false
 	}
-	t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrNeedsReplica)
+	t.finishPayment(now, p, chainview.PaymentRecord{}, errNeedsLedger)
 	return true
 }
 

@@ -94,6 +94,8 @@ func (t *tracker) describeUnforwarded(now monotime.Time) error {
 	switch {
 	case t.upstream.hasQuorumLeader(now) && t.upstream.isViewBehind():
 		return errStaleView
+	case leader != wire.NoProducer && t.isLight():
+		return &chainview.NeedsReplicaError{Fallback: errNoQuorum}
 	case leader != wire.NoProducer:
 		return errNoQuorum
 	default:

@@ -63,6 +63,13 @@ func TestStockClients(t *testing.T) {
 	})
 }
 
+func TestStockClientsOnLightGateways(t *testing.T) {
+	buildScripts(t)
+	cluster := startClusterWithLightGateways(t, gatewayCount-1)
+	t.Run("copies at all gateways", cluster.testCopiesAtAllGateways)
+	t.Run("one producer left", cluster.testClientsWithOneProducerLeft)
+}
+
 // runClients runs all clients at once, and calls applyFault while each is paying.
 func (c *cluster) runClients(t *testing.T, isLogDown bool, applyFault func()) {
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)

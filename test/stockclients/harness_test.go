@@ -45,8 +45,12 @@ type cluster struct {
 	walletCount   atomic.Uint64
 }
 
-func startCluster(t *testing.T) *cluster {
-	network := devnettest.Start(t, devnettest.Options{WalletCount: 1000, GatewayCount: gatewayCount, HasLinkFaults: true})
+func startCluster(t *testing.T) *cluster { return startClusterWithLightGateways(t, 0) }
+
+func startClusterWithLightGateways(t *testing.T, lightCount int) *cluster {
+	network := devnettest.Start(t, devnettest.Options{
+		WalletCount: 1000, GatewayCount: gatewayCount, LightGatewayCount: lightCount, HasLinkFaults: true,
+	})
 	network.WaitUntilPreconfirming()
 	var targets []*url.URL
 	for _, address := range network.ListRPCURLs("gateway") {

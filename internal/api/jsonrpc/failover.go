@@ -41,6 +41,8 @@ var proxyHeaders = []string{fasthttp.HeaderXForwardedFor, fasthttp.HeaderForward
 type proxyState struct {
 	// isRetrying is set if the proxy may have given the request to another node before, and may do so afterwards.
 	isRetrying bool
+	// isLightGateway is set if the proxy knows whether another node has got the request.
+	isLightGateway bool
 	// requiredLevel is the level below which a refusal gets status 503.
 	requiredLevel ServiceLevel
 	// delay is the time since the proxy received the request.
@@ -112,7 +114,7 @@ func (c *Call) applyFailover(failure *Error) *Error {
 	mayImprove := isRefusal || session.proxy.isRetrying && isOpen
 	c.needsFailover = mayImprove && session.isBelowRequiredLevel()
 	decidesPayment := c.method != nil && (c.method.class == classPayment || c.method.isBesidePayments)
-	if isRefusal && session.proxy.isRetrying && decidesPayment {
+	if isRefusal && session.proxy.isRetrying && !session.proxy.isLightGateway && decidesPayment {
 		data := failure.DataIfRetried
 		if data == nil {
 			data = failure.Data

@@ -58,7 +58,7 @@ func (s *Server) ForwardMethods(replicas []Replica, local ...string) {
 		if method.firstStage == StageAlone {
 			class = linkForLongCalls
 		}
-		method.handler = func(call *Call) ([]byte, error) { return f.forwardCall(call, class) }
+		method.handler = func(call *Call) ([]byte, error) { return f.forwardCall(call, class, new(bool)) }
 		if strings.HasSuffix(name, "_subscribe") {
 			method.handler = f.forwardSubscription
 		}
@@ -105,23 +105,27 @@ func (f *forwarder) listCandidates(connectionID uint64, class linkClass) []candi
 	return candidates
 }
 
-// FinishOnReplica is Finish with a replica's answer to the same call, or with fallback if no replica answers.
-func (c *Call) FinishOnReplica(fallback error) {
-	server := c.exchange.session.server
-	server.workers.startTask(func() {
-		result, err := server.forwarder.forwardCall(c, linkForBriefCalls)
-		if _, isAnswer := err.(*replicaError); err != nil && !isAnswer { //nolint:errorlint // forwardCall wraps nothing.
-			err = fallback
-		}
-		c.Finish(result, err)
-	})
+// ReplicaOutcome is the result of RepeatOnReplica.
+type ReplicaOutcome struct {
+	// Result and Error are the arguments of Finish, unless IsRefused is set.
+	Result []byte
+	Error  error
+	// IsRefused is set if no replica has answered, or the answer was CodeUnavailable.
+	IsRefused bool
+	// MayBeTaken is set if a replica may have got the call, and has not answered.
+	MayBeTaken bool
 }
 
-// replicaError is an error object from a replica.
-type replicaError struct{ object *Error }
-
-func (e *replicaError) Error() string { return e.object.Message }
-func (e *replicaError) Unwrap() error { return e.object }
+// RepeatOnReplica sends a call of the PaymentHandler to a replica, and calls finish on another goroutine.
+func (c *Call) RepeatOnReplica(finish func(ReplicaOutcome)) {
+	server := c.exchange.session.server
+	server.workers.startTask(func() {
+		var outcome ReplicaOutcome
+		outcome.Result, outcome.Error = server.forwarder.forwardCall(c, linkForBriefCalls, &outcome.MayBeTaken)
+		outcome.IsRefused = outcome.Error != nil && convertError(outcome.Error).Code == CodeUnavailable
+		finish(outcome)
+	})
+}
 
 func parseReplicaError(encoded []byte) error {
 	var object struct {
@@ -135,10 +139,11 @@ func parseReplicaError(encoded []byte) error {
 	if object.Data != nil {
 		object.Error.Data = object.Data
 	}
-	return &replicaError{&object.Error}
+	return &object.Error
 }
 
-func (f *forwarder) forwardCall(call *Call, class linkClass) ([]byte, error) {
+// forwardCall sets isInterrupted if a request has got no answer.
+func (f *forwarder) forwardCall(call *Call, class linkClass, isInterrupted *bool) ([]byte, error) {
 	session, token := call.exchange.session, call.getForwardedToken()
 	content := call.appendRequest([]byte(token))
 	if len(content) > maxForwardedBytes {
@@ -151,11 +156,13 @@ func (f *forwarder) forwardCall(call *Call, class linkClass) ([]byte, error) {
 	}
 	var answer *forwardedAnswer
 	for _, next := range f.listCandidates(session.connectionID, class) {
-		if answer != nil && (!answer.NeedsFailover || next.level < LevelFresh) {
+		// A payment that was answered may be taken, and a later refusal would hide that.
+		if answer != nil && (!answer.NeedsFailover || next.level < LevelFresh || call.method.class == classPayment) {
 			break
 		}
 		request.Delay = call.ProxyDelay() + time.Since(call.ArrivalTime())
 		received, err := next.link.exchange(call, request, content)
+		*isInterrupted = *isInterrupted || err != nil
 		if call.Context().Err() != nil {
 			return nil, call.Context().Err()
 		}

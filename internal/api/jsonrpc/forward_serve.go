@@ -100,7 +100,9 @@ func (s *Server) serveForwardedCalls(conn net.Conn, linkNumber uint64) {
 
 // newForwardedSession returns the session of an HTTP request from a balancer that retries.
 func (s *Server) newForwardedSession(ctx context.Context, request *forwardedRequest) *session {
-	proxy := proxyState{isRetrying: true, requiredLevel: LevelFresh, delay: min(max(request.Delay, 0), maxProxyDelay)}
+	proxy := proxyState{
+		isRetrying: true, isLightGateway: true, requiredLevel: LevelFresh, delay: min(max(request.Delay, 0), maxProxyDelay),
+	}
 	if request.Path == pathProvisional {
 		proxy.requiredLevel = LevelStale
 	}

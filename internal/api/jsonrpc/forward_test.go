@@ -112,6 +112,17 @@ func startLightServer(t *testing.T, options Options, linkedCount int, replicas .
 	return light
 }
 
+// repeatPayment sends a payment to light, which repeats it on a replica.
+func repeatPayment(t *testing.T, light *testServer) <-chan ReplicaOutcome {
+	light.dial(t).send(buildRequest("1", "pay", `"0x01"`))
+	call, outcomes := <-light.payments, make(chan ReplicaOutcome, 1)
+	call.RepeatOnReplica(func(outcome ReplicaOutcome) {
+		call.Finish(nil, nil)
+		outcomes <- outcome
+	})
+	return outcomes
+}
+
 func TestForwardedCallGetsTheAnswerOfTheReplica(t *testing.T) {
 	replica := startTestReplica(t, "first", Options{})
 	light := startLightServer(t, Options{}, 1, replica)
@@ -129,11 +140,12 @@ func TestForwardedCallGetsTheAnswerOfTheReplica(t *testing.T) {
 	oversized := buildRequest("1", "echo", `"`+strings.Repeat("x", maxForwardedBytes)+`"`)
 	requireError(t, gjson.Parse(light.post(t, "/", oversized)), CodeInvalidRequest, "at most 1048576 bytes")
 
-	socket := light.dial(t)
-	socket.send(buildRequest("1", "pay", `"0x01"`))
-	(<-light.payments).FinishOnReplica(Errorf(CodeOutcomeUnknown, "fallback"))
+	outcomes := repeatPayment(t, light)
 	(<-replica.payments).Finish(nil, Errorf(CodeUnavailable, "overloaded"))
-	requireError(t, gjson.Parse(socket.receive()), CodeOutcomeUnknown, "overloaded")
+	require.Equal(t, ReplicaOutcome{Error: Errorf(CodeUnavailable, "overloaded"), IsRefused: true}, <-outcomes)
+	outcomes = repeatPayment(t, light)
+	(<-replica.payments).Finish([]byte("1"), nil)
+	require.Equal(t, ReplicaOutcome{Result: []byte("1")}, <-outcomes)
 }
 
 func TestForwardedCallLeavesAStaleOrSilentReplica(t *testing.T) {
@@ -155,11 +167,11 @@ func TestForwardedCallLeavesAStaleOrSilentReplica(t *testing.T) {
 
 	replicas[preferred].paused.Lock()
 	defer replicas[preferred].paused.Unlock()
+	require.Equal(t, ReplicaOutcome{Error: errNoReplica, IsRefused: true, MayBeTaken: true}, <-repeatPayment(t, light))
 	requireError(t, socket.call(request), CodeUnavailable, "reaches no gateway with one")
 	require.EqualValues(t, 1, socket.call(buildRequest("1", "height", "")).Get("result").Int())
-	socket.send(buildRequest("1", "pay", ""))
-	(<-light.payments).FinishOnReplica(Errorf(CodeOutcomeUnknown, "fallback"))
-	requireError(t, gjson.Parse(socket.receive()), CodeOutcomeUnknown, "fallback")
+	// The replica reads the payment when it resumes.
+	go func() { (<-replicas[preferred].payments).Finish(nil, nil) }()
 }
 
 func TestForwardedCallNeedsTheClientsToken(t *testing.T) {

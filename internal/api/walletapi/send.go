@@ -127,9 +127,10 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		rejection := &rule.RefusalError{Reason: rule.ErrRejected, Rejection: record.Reason}
 		invalid, isInvalid = chainview.NewInvalidPaymentError(rejection.Error()), true
 	}
+	_, needsReplica := errors.AsType[*chainview.NeedsReplicaError](err)
 	switch {
-	case errors.Is(err, chainview.ErrNeedsReplica):
-		s.call.FinishOnReplica(convertSubmitError(err, hash))
+	case needsReplica:
+		s.finishOnReplica(err)
 	case isInvalid && invalid.ExecutedHash != common.Hash{}:
 		s.finishAsExecuted(invalid.ExecutedHash)
 	case isInvalid:

@@ -3,7 +3,6 @@ package chainview
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,8 +20,6 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOutcomeUnknown means that a payment was forwarded and got no answer in time.
 	ErrOutcomeUnknown = errors.New("outcome unknown, send the same bytes again")
-	// ErrNeedsReplica ends a call on a light gateway, which has sequenced nothing for it. Repeat the call on a full one.
-	ErrNeedsReplica = fmt.Errorf("%w: only a gateway with a ledger can answer this call", ErrOutcomeUnknown)
 	// ErrNotConfirmed means that a payment is accepted, but neither preconfirmed nor final in time.
 	ErrNotConfirmed = errors.New("accepted, but not confirmed in time")
 	// ErrPruned means that the block or state is older than what the cluster retains.

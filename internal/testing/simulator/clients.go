@@ -275,7 +275,7 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 	if c.tracer.Output != nil {
 		c.trace("%s answers %s: %s %v, error %v", f.node, p, record.Status, record.Slot, err)
 	}
-	if errors.Is(err, chainview.ErrNeedsReplica) && c.tryHandOff(made) {
+	if _, needsReplica := errors.AsType[*chainview.NeedsReplicaError](err); needsReplica && c.tryHandOff(made) {
 		return
 	}
 	c.checkAnswer(f, made)

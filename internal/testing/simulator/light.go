@@ -2,9 +2,11 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -51,7 +53,10 @@ func (c *cluster) tryHandOff(made *call) bool {
 	if replica.incarnation == nil || replica.follower == nil {
 		return false
 	}
-	c.checkLogIsFresh(made.node.follower)
+	if errors.Is(made.err, chainview.ErrOutcomeUnknown) {
+		// The payment may be preconfirmed already.
+		c.checkLogIsFresh(made.node.follower)
+	}
 	c.clients.handOffCount++
 	made.payment.calls = slices.DeleteFunc(made.payment.calls, func(other *call) bool { return other == made })
 	c.submit(replica, made.goal, made.timeout, made.payment)

@@ -12,6 +12,8 @@ import (
 const (
 	// recordFlag marks the subject of an undo record that is an index of the recordTable.
 	recordFlag = maxAccountCount
+	// kindShift locates the kind in the nonce of a stored record.
+	kindShift = 56
 	// tombstone is the slot of a removed key in the index, which a probe must pass.
 	tombstone = math.MaxUint32
 	// reclaimsPerCreation exceeds 1, so that the deletions that wait for it do not accumulate.

@@ -54,6 +54,10 @@ func (s *recordState) indexChange(index uint32, value *Account, at Version) {
 		*s.table.deletions.appendElement() = deletion{index: index, version: at}
 		return
 	}
+	expiresAt := value.decodeRecord().ExpiresAt
+	if expiresAt == 0 && effects.Kind(value.Nonce>>kindShift) != effects.KindFrozen {
+		return
+	}
 	key := stored.decodeKey()
 	if key.GetKind() == effects.KindFrozen {
 		if s.frozenFilter == nil {
@@ -62,7 +66,6 @@ func (s *recordState) indexChange(index uint32, value *Account, at Version) {
 		bit := getFilterBit(key.GetAccount())
 		s.frozenFilter[bit/64] |= 1 << (bit % 64)
 	}
-	expiresAt := value.decodeRecord().ExpiresAt
 	switch {
 	case expiresAt == 0 || expiresAt == stored.decodeRecord().ExpiresAt:
 	case key.GetKind() == effects.KindTimer:

@@ -36,7 +36,7 @@ func callView(ctx context.Context, call callFunc, functions *abi.ABI, view Call,
 		return err
 	}
 	if len(output) == 0 {
-		return fmt.Errorf("%s gave no output: the chain has not activated the payment types", method.Name)
+		return fmt.Errorf("%s: %w", method.Name, ErrPaymentTypesInactive)
 	}
 	return functions.UnpackIntoInterface(result, method.Name, output)
 }

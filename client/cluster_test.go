@@ -18,11 +18,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
@@ -67,8 +70,63 @@ type executedPayment struct {
 	block   hexutil.Uint64
 }
 
-func newFakeCluster() *fakeCluster {
+// newInactiveCluster returns a chain that has only plain transfers.
+func newInactiveCluster() *fakeCluster {
 	return &fakeCluster{accounts: network.CloneAccounts(), indexes: map[common.Hash]int{}, blockTimes: []uint64{0, lastBlockTime.Add(1)}}
+}
+
+// newFakeCluster returns a chain that has activated the payment types.
+func newFakeCluster() *fakeCluster {
+	cluster := newInactiveCluster()
+	cluster.applyChange(getActivation(), activationHeight)
+	return cluster
+}
+
+// stateAt implements rule.State.
+type stateAt struct {
+	accounts *ledger.Ledger
+	version  ledger.Version
+}
+
+func (s stateAt) GetAccount(address common.Address) (uint256.Int, uint64) {
+	account, _ := s.accounts.GetAccount(address, s.version)
+	return account.Balance, account.Nonce
+}
+
+func (s stateAt) GetRecord(key effects.Key) effects.Record {
+	record, _ := s.accounts.GetRecord(key, s.version)
+	return record
+}
+
+// Call serves getNonce.
+func (c *fakeCluster) Call(transaction struct{ Input hexutil.Bytes }, block string) (hexutil.Bytes, error) {
+	if c.isSolo {
+		return nil, errUnavailable
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.accounts.GetSchedule().GetProtocolVersion(chain.NewestBlock) < chain.ProtocolVersion2 {
+		return hexutil.Bytes{}, nil
+	}
+	address, nonceKey := common.BytesToAddress(transaction.Input[:36]), new(uint256.Int).SetBytes(transaction.Input[36:])
+	return common.BigToHash(new(big.Int).SetUint64(c.readNonceLocked(address, *nonceKey, block))).Bytes(), nil
+}
+
+func (c *fakeCluster) readNonceLocked(address common.Address, nonceKey uint256.Int, block string) uint64 {
+	if block != "pending" && c.isFinalityStopped.Load() {
+		return 0
+	}
+	nonce := rule.GetNonce(stateAt{c.accounts, c.accounts.Checkpoint()}, address, nonceKey)
+	// A read by block hash excludes later payments.
+	height := slices.Index(c.blockTimes, common.HexToHash(block).Big().Uint64())
+	for _, executed := range c.executed {
+		payment := executed.payment
+		isInSequence := payment.Envelope == nil && nonceKey.IsZero() || payment.Envelope != nil && payment.Envelope.NonceKey == nonceKey
+		if len(block) > 2*common.HashLength && height >= 0 && int(executed.block) > height && payment.Sender == address && isInSequence {
+			nonce--
+		}
+	}
+	return nonce
 }
 
 // GetGenesis reports the shortest block interval, which shortens the client's waits.
@@ -82,20 +140,9 @@ func (c *fakeCluster) GetTransactionCount(address common.Address, block string) 
 	if c.isSolo {
 		return 0, errUnavailable
 	}
-	if block != "pending" && c.isFinalityStopped.Load() {
-		return 0, nil
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	account, _ := c.accounts.GetAccount(address, c.accounts.Checkpoint())
-	// A read by block hash excludes later payments.
-	height := slices.Index(c.blockTimes, common.HexToHash(block).Big().Uint64())
-	for _, executed := range c.executed {
-		if len(block) > 2*common.HashLength && height >= 0 && int(executed.block) > height && executed.payment.Sender == address {
-			account.Nonce--
-		}
-	}
-	return hexutil.Uint64(account.Nonce), nil
+	return hexutil.Uint64(c.readNonceLocked(address, uint256.Int{}, block)), nil
 }
 
 func (c *fakeCluster) SendRawTransactionSync(raw hexutil.Bytes, timeout int) (any, error) {
@@ -128,7 +175,8 @@ func (c *fakeCluster) execute(payment *chain.Payment) error {
 	if _, isExecuted := c.indexes[payment.Hash]; isExecuted {
 		return nil
 	}
-	err := c.accounts.Execute(payment)
+	// Execute sets Effects, and other clusters may hold the same payment.
+	err := c.accounts.Execute(new(*payment))
 	if refusal, _ := errors.AsType[*ledger.RefusalError](err); errors.Is(err, ledger.ErrNonceTooHigh) {
 		return nodeError{client.CodeNonceGap, err.Error(), hexutil.Uint64(refusal.ExpectedNonce)}
 	} else if err != nil {
@@ -275,6 +323,7 @@ func (c *fakeCluster) ListPayments(address common.Address, options struct {
 			}
 			payments = append(payments, map[string]any{
 				"hash": executed.payment.Hash, "from": address, "to": executed.payment.To, "value": executed.payment.Value.Hex(), "blockNumber": executed.block,
+				"transactionIndex": hexutil.Uint64(end - 1),
 			})
 		}
 	}

@@ -2,15 +2,13 @@ package client_test
 
 import (
 	"math/big"
-	"os"
-	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -24,16 +22,37 @@ func (c *fakeCluster) GasPrice() hexutil.Uint64 {
 	return hexutil.Uint64(c.accounts.GetSchedule().GetBaseFee(chain.NewestBlock))
 }
 
-// changeBaseFee records a change in the ledger, and skips to the block at which it takes effect.
-func (c *fakeCluster) changeBaseFee(t *testing.T, baseFee uint64) {
-	const height = 2 * chain.MinNoticeBlockCount
+const (
+	activationHeight = 2 * chain.MinNoticeBlockCount
+	feeChangeHeight  = 2 * activationHeight
+)
+
+// newActivatedNetwork returns a network like that of the tests, and its entry that activates the payment types.
+func newActivatedNetwork() (*chainfixture.Network, *chainfixture.Branch, *chain.Entry) {
 	changed := chainfixture.NewVersion1Network(1)
-	entry := changed.NewBranch().AddConfigChange(changed.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeInteger(baseFee)))
+	branch, version := changed.NewBranch(), chain.EncodeInteger(uint64(chain.ProtocolVersion2))
+	return changed, branch, branch.AddConfigChange(changed.ChangeSetting(activationHeight, chain.SettingProtocolVersion, 0, version))
+}
+
+var getActivation = sync.OnceValue(func() *chain.Entry {
+	_, _, entry := newActivatedNetwork()
+	return entry
+})
+
+// applyChange records a change in the ledger, and skips to the block at which it takes effect.
+func (c *fakeCluster) applyChange(entry *chain.Entry, height uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, err := c.accounts.ApplyEntry(entry)
-	require.NoError(t, err)
+	if _, err := c.accounts.ApplyEntry(entry); err != nil {
+		panic(err)
+	}
 	c.accounts.SelectBlock(&chain.EntryHeader{Block: height})
+}
+
+func (c *fakeCluster) changeBaseFee(baseFee uint64) {
+	changed, branch, _ := newActivatedNetwork()
+	change := changed.ChangeSetting(feeChangeHeight, chain.SettingBaseFee, 0, chain.EncodeInteger(baseFee))
+	c.applyChange(branch.AddConfigChange(change), feeChangeHeight)
 }
 
 func TestWalletThatMissedAFeeRaiseIsRefusedAtMostOnce(t *testing.T) {
@@ -41,7 +60,7 @@ func TestWalletThatMissedAFeeRaiseIsRefusedAtMostOnce(t *testing.T) {
 	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
 	_, err := wallet.Pay(newContext(t), transfer)
 	require.NoError(t, err)
-	cluster.changeBaseFee(t, 3*network.Genesis.BaseFee)
+	cluster.changeBaseFee(3 * network.Genesis.BaseFee)
 	if _, err = wallet.Pay(newContext(t), transfer); err != nil {
 		require.ErrorContains(t, err, chain.ErrFeeCapTooLow.Error())
 		_, err = wallet.Pay(newContext(t), transfer)
@@ -53,7 +72,7 @@ func TestWalletThatMissedAFeeRaiseIsRefusedAtMostOnce(t *testing.T) {
 func TestPayoutsSignedBeforeAFeeRaiseArePaidOnce(t *testing.T) {
 	p := newPayroll(t, 5)
 	p.runUntilNonce(2)
-	p.cluster.changeBaseFee(t, 3*network.Genesis.BaseFee)
+	p.cluster.changeBaseFee(3 * network.Genesis.BaseFee)
 	p.finishAndRequirePaidOnce()
 }
 
@@ -63,7 +82,7 @@ func TestPayoutsNeedFundsOnlyForTheFeeAfterACut(t *testing.T) {
 	connection, wallet := newWallet(t, 0, p.url)
 	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: big.NewInt(1)})
 	require.NoError(t, err)
-	p.cluster.changeBaseFee(t, reducedFee)
+	p.cluster.changeBaseFee(reducedFee)
 	runPayouts := func(value *big.Int) error {
 		p.payouts[0].Value = value
 		_, err := connection.RunPayouts(newContext(t), allocation.DeriveDevnetKey(0), p.journalPath, p.payouts, client.PayoutOptions{})
@@ -81,7 +100,7 @@ func TestPayoutsNeedFundsOnlyForTheFeeAfterACut(t *testing.T) {
 func TestWalletPaysARaisedFeeOverASlowLink(t *testing.T) {
 	t.Parallel()
 	cluster := newFakeCluster()
-	cluster.changeBaseFee(t, 3*network.Genesis.BaseFee)
+	cluster.changeBaseFee(3 * network.Genesis.BaseFee)
 	_, wallet := newWallet(t, 0, cluster.startGateway(t, func() bool {
 		time.Sleep(600 * time.Millisecond)
 		return false
@@ -94,7 +113,7 @@ func TestPayoutsArePaidAfterARaiseThatAFrozenGatewayMissed(t *testing.T) {
 	runBehindBalancers(t, func(t *testing.T, current *fakeCluster, url string) {
 		p := newPayroll(t, 3)
 		p.cluster, p.url = current, url
-		current.changeBaseFee(t, 3*network.Genesis.BaseFee)
+		current.changeBaseFee(3 * network.Genesis.BaseFee)
 		p.finishAndRequirePaidOnce()
 	})
 }
@@ -103,15 +122,8 @@ func TestSmallRaiseIsHandledInFewRounds(t *testing.T) {
 	const payoutCount = 100
 	p := newPayroll(t, payoutCount)
 	p.runUntilNonce(0)
-	journal, err := os.ReadFile(p.journalPath)
-	require.NoError(t, err)
-	// The median of the fee caps makes every second payment invalid.
-	var feeCaps []uint64
-	for _, feeCap := range gjson.GetBytes(journal, "contents.payouts.#.transaction.maxFeePerGas").Array() {
-		feeCaps = append(feeCaps, hexutil.MustDecodeUint64(feeCap.Str))
-	}
-	slices.Sort(feeCaps)
-	p.cluster.changeBaseFee(t, feeCaps[payoutCount/2])
+	// The fee caps have a random addition of up to 2^24, so this makes about every second payment invalid.
+	p.cluster.changeBaseFee(network.Genesis.BaseFee + 1<<23)
 	attemptCount := 0
 	p.setInterceptors(func(*chain.Payment) error { attemptCount++; return nil }, nil)
 	p.finishAndRequirePaidOnce()

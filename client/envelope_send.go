@@ -70,7 +70,7 @@ func (c *Client) ResolveEnvelope(ctx context.Context, signed *SignedEnvelope) Re
 		if settled != nil {
 			return *settled
 		}
-		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnauthorized) {
+		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrPaymentTypesInactive) {
 			break
 		}
 	}

@@ -53,6 +53,8 @@ var (
 	// ErrUnauthorized means that a token is missing, invalid or expired, or does not permit the call. It says
 	// nothing about a payment that was sent earlier.
 	ErrUnauthorized = errors.New("unauthorized")
+	// ErrPaymentTypesInactive means that the chain has only plain transfers.
+	ErrPaymentTypesInactive = errors.New("the chain has not activated protocol version 2, which has the payment types")
 	// ErrWalletClosed is the reason why a Wallet stopped after Close.
 	ErrWalletClosed = errors.New("the wallet is closed")
 	// ErrNoProgress is the failover reason for a gateway whose chain does not advance on schedule.

@@ -217,7 +217,7 @@ func (v *FinalView) readSequence(ctx context.Context, address common.Address, no
 			signerView.isSigner = true
 			return &accountView{FinalView: &signerView, address: address, nonceKey: nonceKey, nonce: nonce}, nil
 		}
-		if errors.Is(readError, ErrUnauthorized) {
+		if errors.Is(readError, ErrUnauthorized) || errors.Is(readError, ErrPaymentTypesInactive) {
 			return nil, readError
 		}
 		var err error

@@ -74,19 +74,7 @@ func TestFrozenGatewayDoesNotPassForARestore(t *testing.T) {
 	})
 }
 
-func TestRestoreIsFoundAlthoughTheNewestPayoutWasSentAgain(t *testing.T) {
-	p := newPayroll(t, 2)
-	p.finishAndRequirePaidOnce()
-	newest := p.cluster.executed[1].payment
-	p.cluster = newFakeCluster()
-	p.url = p.cluster.startGateway(t, nil)
-	p.payFromAnotherProgram(1)
-	require.NoError(t, p.cluster.execute(newest))
-	_, err := p.run(newContext(t))
-	require.ErrorIs(t, err, client.ErrChainReplaced)
-}
-
-func TestFundsMustCoverPayoutsWhoseNonceWasTaken(t *testing.T) {
+func TestFundsMustCoverSignedAndAddedPayouts(t *testing.T) {
 	p := newPayroll(t, 1)
 	half := new(big.Int).Rsh(p.cluster.GetBalance(allocation.DeriveDevnetAddress(0), "").ToInt(), 1)
 	p.payouts[0].Value = half
@@ -157,17 +145,4 @@ func TestPayoutsOutlastTheRetentionOfTheirView(t *testing.T) {
 	p := newPayroll(t, 2)
 	p.cluster.hasPrunedHeaders = true
 	p.finishAndRequirePaidOnce()
-}
-
-func TestReplacementsAreNotSignedWithoutFunds(t *testing.T) {
-	p := newPayroll(t, 1)
-	half := new(big.Int).Rsh(p.cluster.GetBalance(allocation.DeriveDevnetAddress(0), "").ToInt(), 1)
-	p.payouts[0].Value = half
-	p.runUntilNonce(0)
-	_, wallet := newWallet(t, 0, p.url)
-	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: half})
-	require.NoError(t, err)
-	results, err := p.run(newContext(t))
-	require.ErrorContains(t, err, "insufficient funds")
-	assert.Nil(t, results)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/big"
@@ -45,7 +46,7 @@ type PayoutOptions struct {
 // PayoutResult is the state of one payout when RunPayouts returns.
 type PayoutResult struct {
 	ID string
-	// Hash is that of the payout's current payment, or zero if none was signed.
+	// Hash is that of the payout's current payment, or zero if none was signed. Added payouts may share one.
 	Hash common.Hash
 	// IsPaid means that the payment is final. Otherwise it may still be executed: only another run with the same journal may pay it.
 	IsPaid bool
@@ -89,31 +90,95 @@ func (c *Client) RunPayouts(
 	if err != nil {
 		return nil, err
 	}
-	run := &payoutRun{client: c, key: key, payer: key.address, genesis: genesis, file: file}
+	run := &payoutRun{client: c, key: key, genesis: genesis, file: file}
 	if err := run.loadPayouts(payouts, stored); err != nil {
 		return nil, err
 	}
-	// After errPaymentsPruned, only the results can tell which payouts are known to be paid.
-	if err = run.prepare(ctx); err == nil {
-		err = run.payAll(ctx)
+	released, err := run.prepare(ctx)
+	if err == nil {
+		err = run.finishPayouts(ctx, released)
 	} else if !errors.Is(err, errPaymentsPruned) {
 		return nil, markInterruption(ctx, err)
 	}
-	results := make([]PayoutResult, len(payouts))
-	for index, payout := range run.payouts {
-		results[index] = PayoutResult{ID: payout.ID, IsPaid: payout.IsPaid, WasPaidEarlier: payout.wasPaidEarlier, Position: payout.Position, Err: payout.err}
-		if payout.isUnresolved() && errors.Is(err, errPaymentsPruned) {
-			results[index].Err = fmt.Errorf("%w: another copy of the journal may have paid it in a pruned block", ErrOutcomeUnknown)
+	// After errPaymentsPruned, only the results can tell which payouts are known to be paid.
+	return run.listResults(errors.Is(err, errPaymentsPruned)), err
+}
+
+// prepare compares the journal with the chain, and sends nothing. released is nil unless the journal is an earlier
+// release's.
+func (r *payoutRun) prepare(ctx context.Context) (released *releasedRun, _ error) {
+	view, err := r.client.WaitForFinalView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if r.journal.isReleased() {
+		released, err = r.prepareReleased(ctx, view)
+		if err != nil {
+			return nil, err
 		}
-		if payout.Transaction != nil {
-			results[index].Hash = payout.Transaction.Hash()
+		view = released.account.FinalView
+	}
+	if !r.usesNonceKey() {
+		return released, nil
+	}
+	if err := r.readNonceKey(ctx, view); err != nil {
+		return nil, err
+	}
+	return released, quoteError(r.checkFunds(ctx))
+}
+
+func (r *payoutRun) finishPayouts(ctx context.Context, released *releasedRun) (err error) {
+	if released != nil {
+		err = released.finishTransactions(ctx)
+		if err == nil && r.usesNonceKey() {
+			err = r.readNonceKey(ctx, released.account.FinalView)
 		}
 	}
-	return results, err
+	if err == nil {
+		err = r.payAll(ctx)
+	}
+	err = markInterruption(ctx, err)
+	for _, payout := range r.payouts {
+		if err == nil && payout.err != nil {
+			err = fmt.Errorf("payout %q: %w", payout.ID, payout.err)
+		}
+	}
+	if len(r.journal.Records) > 0 {
+		err = errors.Join(err, r.writeJournal())
+	}
+	return err
+}
+
+// markInterruption adds ErrOutcomeUnknown to the error of a run whose context has ended.
+func markInterruption(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: run again with the same journal: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+func (r *payoutRun) listResults(isHistoryPruned bool) []PayoutResult {
+	results := make([]PayoutResult, len(r.payouts))
+	for index, payout := range r.payouts {
+		result := &results[index]
+		*result = PayoutResult{
+			ID: payout.ID, IsPaid: payout.IsPaid, WasPaidEarlier: payout.wasPaidEarlier,
+			Position: payout.Position, Err: payout.err,
+		}
+		if payout.isUnresolved() && isHistoryPruned {
+			result.Err = fmt.Errorf("%w: another copy of the journal may have paid it in a pruned block", ErrOutcomeUnknown)
+		}
+		if payout.Nonce != nil {
+			result.Hash = r.payments[*payout.Nonce].hash
+		} else if payout.Transaction != nil {
+			result.Hash = payout.Transaction.Hash()
+		}
+	}
+	return results
 }
 
 // loadPayouts joins payouts with the records of stored, which is nil for a new journal.
-func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error {
+func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) (err error) {
 	isUsedID, unmatched := make(map[string]bool, len(payouts)), make(map[debtKey][]*payoutState, len(payouts))
 	for _, payout := range payouts {
 		// JSON would store an ID that is not UTF-8 as another string.
@@ -126,28 +191,32 @@ func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error
 		state, key := &payoutState{journalRecord: journalRecord{ID: payout.ID}, transfer: payout.Transfer}, newDebtKey(payout.ID, payout.Transfer)
 		isUsedID[payout.ID], unmatched[key], r.payouts = true, append(unmatched[key], state), append(r.payouts, state)
 	}
-	r.tag = selectJournalTag(stored)
+	genesisHash := r.genesis.ComputeHash()
 	if stored == nil {
+		nonceKey := make([]byte, nonceKeyBytes)
+		rand.Read(nonceKey)
+		r.journal = &journalContents{GenesisHash: genesisHash, Payer: r.key.address}
+		r.journal.NonceKey = (*hexutil.Big)(new(big.Int).SetBytes(nonceKey))
 		return nil
 	}
-	if genesisHash := r.genesis.ComputeHash(); stored.GenesisHash != genesisHash || stored.Payer != r.payer {
+	if stored.GenesisHash != genesisHash || stored.Payer != r.key.address {
 		return fmt.Errorf("%w: %s has payer %s on the chain %s, expected %s on %s",
-			ErrJournalMismatch, r.file.path, stored.Payer, stored.GenesisHash, r.payer, genesisHash)
+			ErrJournalMismatch, r.file.path, stored.Payer, stored.GenesisHash, r.key.address, genesisHash)
 	}
 	for _, record := range stored.Records {
-		signed := record.Transaction
-		key := newDebtKey(record.ID, Transfer{To: *signed.To(), Value: signed.Value(), Memo: signed.Data()})
+		signed := record.getTransfer()
+		key := newDebtKey(record.ID, signed)
 		if len(unmatched[key]) == 0 {
 			return fmt.Errorf("%w: %s has signed payout %q, of %s to %s with the memo %.80q, which is now changed or missing",
-				ErrJournalMismatch, r.file.path, record.ID, signed.Value(), signed.To(), signed.Data())
+				ErrJournalMismatch, r.file.path, record.ID, signed.Value, signed.To, signed.Memo)
 		}
 		state := unmatched[key][0]
 		record.ID, unmatched[key] = state.ID, unmatched[key][1:]
 		state.journalRecord, state.wasPaidEarlier = *record, record.IsPaid
 	}
-	r.firstNonce, r.accountedNonce = findNonceBounds(stored)
-	r.accountedBlock, r.reservedUntil, r.hasStoredPayments = stored.AccountedBlock, stored.ReservedUntil, len(stored.Records) > 0
-	return nil
+	r.journal = stored
+	r.payments, err = stored.decodePayments()
+	return err
 }
 
 // transferKey is equal for equal transfers.
@@ -174,31 +243,17 @@ func newDebtKey(id string, transfer Transfer) debtKey {
 	return debtKey{id, newTransferKey(transfer)}
 }
 
-// prepare compares the journal with the chain, and sends nothing.
-func (r *payoutRun) prepare(ctx context.Context) (err error) {
-	if r.view, err = r.client.waitForAccountView(ctx, r.payer); err != nil {
-		return err
-	}
-	if err := r.checkForRestore(ctx); err != nil || !slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
-		return err
-	}
-	if err := r.resolveUsedNonces(ctx); err != nil {
-		return err
-	}
-	return quoteError(r.checkFunds(ctx))
-}
-
 // checkFunds refuses to sign payouts that the balance cannot cover, because a signed one can no longer be changed.
 func (r *payoutRun) checkFunds(ctx context.Context) error {
-	if len(r.selectPayouts((*payoutState).needsSignature)) == 0 {
+	if !slices.ContainsFunc(r.payouts, (*payoutState).needsSignature) {
 		return nil
 	}
 	// The balance is read first, so that no payment counts both as spent and as due.
 	var balance, gasPrice hexutil.Big
-	if err := r.view.Call(ctx, &balance, "eth_getBalance", r.payer, "pending"); err != nil {
+	if err := r.view.Call(ctx, &balance, "eth_getBalance", r.key.address, pendingTag); err != nil {
 		return err
 	}
-	nonce, err := r.getPendingNonce(ctx)
+	nonce, err := readKeyedNonce(ctx, r.view.Call, r.key.address, r.view.nonceKey, pendingTag)
 	if err != nil {
 		return err
 	}
@@ -207,11 +262,56 @@ func (r *payoutRun) checkFunds(ctx context.Context) error {
 		return err
 	}
 	due := new(big.Int)
-	for _, payout := range r.selectPayouts(func(payout *payoutState) bool { return payout.needsSignature() || payout.Transaction.Nonce() >= nonce }) {
-		due.Add(due, payout.computeCost(gasPrice.ToInt()))
+	for _, payout := range r.selectPayouts((*payoutState).isUnresolved) {
+		// Another copy's addition that is not final yet may have paid any of the others.
+		if payout.Nonce == nil && nonce <= uint64(len(r.payments)) || payout.Nonce != nil && *payout.Nonce >= nonce {
+			due.Add(due, payout.computeCost(gasPrice.ToInt()))
+		}
 	}
 	if balance.ToInt().Cmp(due) < 0 {
-		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees", r.payer, balance.ToInt(), due)
+		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees",
+			r.key.address, balance.ToInt(), due)
 	}
 	return nil
+}
+
+// computeCost returns the value of the payout plus the fee of a payment of its own.
+func (p *payoutState) computeCost(gasPrice *big.Int) *big.Int {
+	cost := new(big.Int).SetUint64(chain.ComputeGasUsed(p.transfer.Memo, 0, 0))
+	return cost.Mul(cost, gasPrice).Add(cost, p.transfer.Value)
+}
+
+var errPaymentsPruned = errors.New("their blocks are pruned")
+
+func (r *payoutRun) describePrunedPayments(ctx context.Context, pruned error) error {
+	return fmt.Errorf("%w: %s lacks payments that another copy may have made, and %w (%s); %s",
+		ErrJournalOutdated, r.file.path, errPaymentsPruned, pruned.Error(), r.describeNextStep(ctx))
+}
+
+// describeNextStep tells the payer how to give up a journal that cannot account for the key's payments. Anybody who has
+// a signed payment of another copy can send it, so only an account that cannot cover it makes it safe to pay otherwise.
+func (r *payoutRun) describeNextStep(ctx context.Context) string {
+	if r.mayCoverUnresolvedPayout(ctx) {
+		return "use the newest copy if you have it; otherwise payments that were signed for later nonces can still be " +
+			"executed, so pay nobody in another way, move the whole balance of the key to a new key, " +
+			"and then run again with the same journal"
+	}
+	return "the key now covers none of the payouts, so never let it receive money again, and never run this journal " +
+		"or a copy of it again; for each payout that is not marked as paid, ask its receiver or another copy, " +
+		"and if it is due, pay it from the new key with a new journal"
+}
+
+// mayCoverUnresolvedPayout reports whether the payer's final balance covers an unresolved payout, or cannot be read.
+func (r *payoutRun) mayCoverUnresolvedPayout(ctx context.Context) bool {
+	view, err := r.client.WaitForFinalView(ctx)
+	var balance, gasPrice hexutil.Big
+	if err != nil || view.Call(ctx, &balance, "eth_getBalance", r.key.address, finalizedTag) != nil {
+		return true
+	}
+	if view.Call(ctx, &gasPrice, "eth_gasPrice") != nil {
+		return true
+	}
+	return slices.ContainsFunc(r.payouts, func(payout *payoutState) bool {
+		return payout.isUnresolved() && balance.ToInt().Cmp(payout.computeCost(gasPrice.ToInt())) >= 0
+	})
 }

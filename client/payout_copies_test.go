@@ -1,12 +1,21 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/big"
+	"math/rand/v2"
+	"net/http"
 	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,13 +37,59 @@ func (p *payroll) copyJournal() (restore func()) {
 	return func() { require.NoError(p.t, os.WriteFile(p.journalPath, contents, 0o600)) }
 }
 
+// fork returns a payroll with copies of the journal and of the list.
+func (p *payroll) fork() *payroll {
+	contents, err := os.ReadFile(p.journalPath)
+	require.NoError(p.t, err)
+	forked := *p
+	forked.journalPath, forked.payouts = filepath.Join(p.t.TempDir(), "journal"), slices.Clone(p.payouts)
+	require.NoError(p.t, os.WriteFile(forked.journalPath, contents, 0o600))
+	return &forked
+}
+
+// interceptSends calls intercept before each request with payments, numbered from 0, reaches the cluster. If it returns false, the request is lost.
+func (p *payroll) interceptSends(intercept func(requestIndex int64) bool) {
+	handler := p.cluster.newHandler(p.t)
+	var requestCount atomic.Int64
+	p.url = startServer(p.t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if bytes.Contains(body, []byte("sendRawTransaction")) && !intercept(requestCount.Add(1)-1) {
+			panic(http.ErrAbortHandler)
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// runUntilRequest interrupts a run before its request with payments of that index.
+func (p *payroll) runUntilRequest(index int64) {
+	ctx, cancel := context.WithCancel(newContext(p.t))
+	defer cancel()
+	interrupted := *p
+	interrupted.interceptSends(func(requestIndex int64) bool {
+		if requestIndex >= index {
+			cancel()
+		}
+		return requestIndex < index
+	})
+	_, err := interrupted.run(ctx)
+	require.ErrorIs(p.t, err, client.ErrOutcomeUnknown)
+}
+
+// runUnlessOutdated accepts that a run finds a payment of another copy that it cannot attribute.
+func (p *payroll) runUnlessOutdated() {
+	if _, err := p.run(newContext(p.t)); err != nil {
+		assert.ErrorIs(p.t, err, client.ErrJournalOutdated)
+	}
+}
+
 func TestOlderCopyOfTheJournalPaysNobodyTwice(t *testing.T) {
 	runBehindBalancers(t, func(t *testing.T, current *fakeCluster, url string) {
 		p := newPayroll(t, 4)
 		p.cluster, p.url = current, current.startGateway(t, nil)
 		p.runUntilNonce(1)
 		restore := p.copyJournal()
-		// The newer copy replaces two payments, and gets another payout.
+		// The newer copy gets another payout.
 		p.payFromAnotherProgram(2)
 		p.addPayout()
 		paid := p.finishAndRequirePaidOnce()
@@ -77,71 +132,6 @@ func TestEqualTransferOfAnotherJournalPaysNoPayout(t *testing.T) {
 	assert.EqualValues(t, 2*2, march.getReceivedAmount(march.payouts[1]))
 }
 
-func TestOnlyPrunedPaymentsThatTheJournalLacksStopARun(t *testing.T) {
-	p := newPayroll(t, 3)
-	p.finishAndRequirePaidOnce()
-	p.payFromAnotherProgram(3)
-	p.addPayout()
-	p.cluster.prunedCount = 4
-	_, err := p.run(newContext(t))
-	require.ErrorIs(t, err, client.ErrJournalOutdated)
-	p.cluster.prunedCount = 3
-	p.finishAndRequirePaidOnce()
-}
-
-const firstEmployee, secondEmployee = "0x1000000000000000000000000000000000000001", "0x1000000000000000000000000000000000000002"
-
-// setRows takes rows in which A and B stand for the two employees.
-func (p *payroll) setRows(rows ...string) {
-	var err error
-	text := strings.NewReplacer("A", firstEmployee, "B", secondEmployee).Replace(fmt.Sprintln("address,amount") + strings.Join(rows, "\n"))
-	p.payouts, err = payoutcsv.Read(strings.NewReader(text))
-	require.NoError(p.t, err)
-}
-
-// newPayrollWithoutTag has an unsent journal of the rows A,3000 B,2000 A,500 from the SDK that gave payments no tag.
-func newPayrollWithoutTag(t *testing.T) *payroll {
-	p := newPayroll(t, 0)
-	contents, err := os.ReadFile("testdata/untagged_journal.json")
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(p.journalPath, contents, 0o600))
-	return p
-}
-
-func (p *payroll) requireBalances(first, second uint64) {
-	p.t.Helper()
-	for address, expected := range map[string]uint64{firstEmployee: first, secondEmployee: second} {
-		require.Equal(p.t, expected, p.getReceivedAmount(client.Payout{Transfer: client.Transfer{To: common.HexToAddress(address)}}), address)
-	}
-}
-
-func TestSortedRowsOfOneAddressResume(t *testing.T) {
-	p := newPayrollWithoutTag(t)
-	p.setRows("A,500", "A,3001", "B,2000")
-	_, err := p.run(newContext(t))
-	require.ErrorIs(t, err, client.ErrJournalMismatch)
-	for _, rows := range [][]string{{"A,500", "A,500", "A,3000", "B,2000"}, {"B,2000", "A,3000", "A,500", "A,500"}} {
-		p.setRows(rows...)
-		_, err = p.run(newContext(t))
-		require.NoError(t, err)
-		p.requireBalances(4000, 2000)
-	}
-}
-
-func TestOlderCopyWithoutATagIsRefused(t *testing.T) {
-	p := newPayrollWithoutTag(t)
-	restore := p.copyJournal()
-	p.payFromAnotherProgram(1)
-	p.setRows("A,3000", "B,2000", "A,500")
-	_, err := p.run(newContext(t))
-	require.NoError(t, err)
-	restore()
-	_, err = p.run(newContext(t))
-	require.ErrorIs(t, err, client.ErrJournalOutdated)
-	require.ErrorContains(t, err, "move the whole balance")
-	p.requireBalances(3500, 2000)
-}
-
 func TestOlderCopyTakesNoEqualTransferOfAnotherID(t *testing.T) {
 	p := newPayroll(t, 1)
 	rent := p.payouts[0]
@@ -179,47 +169,27 @@ func TestOlderCopyFindsRowsWhoseCounterHasChanged(t *testing.T) {
 	p.requireBalances(341, 0)
 }
 
+const firstEmployee, secondEmployee = "0x1000000000000000000000000000000000000001", "0x1000000000000000000000000000000000000002"
+
+// setRows takes rows in which A and B stand for the two employees.
+func (p *payroll) setRows(rows ...string) {
+	var err error
+	text := strings.NewReplacer("A", firstEmployee, "B", secondEmployee).Replace(fmt.Sprintln("address,amount") + strings.Join(rows, "\n"))
+	p.payouts, err = payoutcsv.Read(strings.NewReader(text))
+	require.NoError(p.t, err)
+}
+
 func (p *payroll) runRows(rows ...string) error {
 	p.setRows(rows...)
 	_, err := p.run(newContext(p.t))
 	return err
 }
 
-func TestOlderCopyWithoutATagIsRefusedAfterItHasPaidAnotherRow(t *testing.T) {
-	p := newPayrollWithoutTag(t)
-	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500"))
-	restore := p.copyJournal()
-	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500", "B,70"))
-	restore()
-	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500", "A,1"))
-	require.ErrorIs(t, p.runRows("A,3000", "B,2000", "A,500", "A,1", "B,70"), client.ErrJournalOutdated)
-	p.requireBalances(3501, 2070)
-}
-
-func TestOlderCopyWithoutATagIsRefusedAfterItHasReplacedAllPayments(t *testing.T) {
-	p := newPayrollWithoutTag(t)
-	restore := p.copyJournal()
-	p.payFromAnotherProgram(3)
-	// The newer copy pays only its added row, whose nonce is below all that the older copy then signs.
-	ctx, cancel := context.WithCancel(newContext(t))
-	defer cancel()
-	p.setInterceptors(func(payment *chain.Payment) error {
-		if payment.Nonce == 6 {
-			cancel()
-		}
-		if payment.Nonce > 3 {
-			return errUnavailable
-		}
-		return nil
-	}, nil)
-	p.setRows("B,70", "A,3000", "B,2000", "A,500")
-	_, err := p.run(ctx)
-	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	p.setInterceptors(nil, nil)
-	restore()
-	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500"))
-	require.ErrorIs(t, p.runRows("B,70", "A,3000", "B,2000", "A,500"), client.ErrJournalOutdated)
-	p.requireBalances(3500, 2070)
+func (p *payroll) requireBalances(first, second uint64) {
+	p.t.Helper()
+	for address, expected := range map[string]uint64{firstEmployee: first, secondEmployee: second} {
+		require.Equal(p.t, expected, p.getReceivedAmount(client.Payout{Transfer: client.Transfer{To: common.HexToAddress(address)}}), address)
+	}
 }
 
 // emptyPayerAccount moves all of the payer's balance to the merchant.
@@ -236,27 +206,132 @@ func (p *payroll) emptyPayerAccount() {
 	require.NoError(p.t, err)
 }
 
-func TestOlderCopyAdvisesNoNewJournalWhileAPrunedReservationCanBeExecuted(t *testing.T) {
-	newer := newPayroll(t, 1)
+func TestOnlyPrunedAdditionsThatTheJournalLacksStopARun(t *testing.T) {
+	newer := newPayroll(t, 3)
 	newer.finishAndRequirePaidOnce()
-	for range 3 {
-		newer.addPayout()
-	}
+	newer.addPayout()
 	older := newer.fork()
-	// Only the first payment of the batch is executed. It reserves the nonces of the two others.
-	newer.runUntilRequest(1)
-	newer.cluster.prunedCount = 2
-	_, err := older.run(newContext(t))
-	require.ErrorIs(t, err, client.ErrJournalOutdated)
-	require.NotContains(t, err.Error(), "new journal")
-	require.ErrorContains(t, err, "move the whole balance")
+	newer.finishAndRequirePaidOnce()
+	newer.payFromAnotherProgram(1)
+	newer.cluster.prunedCount = 5
+	newer.addPayout()
+	newer.runUntilRequest(0)
 
+	older.addPayout()
+	results, err := older.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	require.NotContains(t, err.Error(), "new journal", "the newer copy's payment can still be executed")
+	require.ErrorContains(t, err, "move the whole balance")
+	for index, result := range results {
+		require.Equal(t, index < 3, result.IsPaid, result.ID)
+		require.Equal(t, index >= 3, errors.Is(result.Err, client.ErrOutcomeUnknown), result.ID)
+	}
+	newer.finishAndRequirePaidOnce()
 	older.emptyPayerAccount()
 	_, err = older.run(newContext(t))
 	require.ErrorContains(t, err, "new journal")
-	_, err = newer.run(newContext(t))
-	require.Error(t, err)
-	for _, payout := range newer.payouts[2:] {
-		require.Zero(t, newer.getReceivedAmount(payout), payout.ID)
+}
+
+// The second copy runs while a request of the first is on its way. Its list lacks a payout.
+func TestCopiesThatRunAtTheSameTimePayNobodyTwice(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
+		for delayedIndex := range int64(2) {
+			t.Run(fmt.Sprintf("released %t, request %d", isReleased, delayedIndex), func(t *testing.T) {
+				t.Parallel()
+				first := newPayroll(t, 3)
+				if isReleased {
+					first = newPayrollWithoutTag(t)
+					first.setRows("A,3000", "B,2000", "A,500")
+				}
+				_, err := first.run(newContext(t))
+				require.NoError(t, err)
+				for range 4 {
+					first.addPayout()
+				}
+				second := first.fork()
+				second.payouts = slices.Delete(second.payouts, 4, 5)
+				first.interceptSends(func(requestIndex int64) bool {
+					if requestIndex == delayedIndex {
+						second.runUnlessOutdated()
+					}
+					return true
+				})
+				_, err = first.run(newContext(t))
+				require.NoError(t, err)
+				for _, payout := range first.payouts[3:] {
+					assert.Equal(t, first.getReceivedAmount(payout), payout.Value.Uint64(), payout.ID)
+				}
+			})
+		}
 	}
+}
+
+// A copy that is taken during a run holds that run's payment, and adds to it.
+func TestCopyOfAnInterruptedJournalCancelsNoPayment(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	for range 3 {
+		p.addPayout()
+	}
+	p.runUntilRequest(0)
+	p.addPayout()
+	p.addPayout()
+	other := p.fork()
+	slices.Reverse(other.payouts)
+	other.finishAndRequirePaidOnce()
+	p.finishAndRequirePaidOnce()
+	assert.Len(t, p.cluster.executed, 3)
+}
+
+func TestCopiesWithShuffledListsAndFaultsPayNobodyTwice(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			p, random := newPayroll(t, 4), rand.New(rand.NewPCG(seed, 1))
+			p.runUntilNonce(seed % 4)
+			for range 8 {
+				p.addPayout()
+			}
+			copies := []*payroll{p.fork(), p.fork(), p.fork()}
+			for _, forked := range copies {
+				random.Shuffle(len(forked.payouts), reflect.Swapper(forked.payouts))
+			}
+			// Random payments are refused, so the requests of the copies interleave.
+			p.setInterceptors(func(*chain.Payment) error {
+				if random.IntN(4) == 0 {
+					return errUnavailable
+				}
+				return nil
+			}, nil)
+			var runs sync.WaitGroup
+			for _, forked := range copies {
+				runs.Go(func() {
+					_, err := forked.run(newContext(t))
+					assert.NoError(t, err)
+				})
+			}
+			runs.Wait()
+			p.finishAndRequirePaidOnce()
+		})
+	}
+}
+
+func TestLatePaymentOfAnotherCopyPaysNobodyTwice(t *testing.T) {
+	first := newPayroll(t, 1)
+	first.finishAndRequirePaidOnce()
+	for range 300 {
+		first.addPayout()
+	}
+	second := first.fork()
+	slices.Reverse(second.payouts)
+	first.runUntilRequest(1)
+	second.runUntilRequest(0)
+	second.interceptSends(func(requestIndex int64) bool {
+		if requestIndex == 0 {
+			first.runUnlessOutdated()
+		}
+		return true
+	})
+	second.finishAndRequirePaidOnce()
+	first.finishAndRequirePaidOnce()
 }

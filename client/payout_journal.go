@@ -9,20 +9,29 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/gofrs/flock"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
 const (
-	// journalFormatVersion keeps an earlier SDK from adding payments that have no tag, sending one before its prerequisite, or dropping fields.
-	journalFormatVersion = 3
-	oldestJournalVersion = 1
+	// journalFormatVersion is that of a journal with a nonce key. One of an earlier release keeps releasedJournalVersion
+	// until it is closed, so that an earlier SDK can still finish it.
+	journalFormatVersion   = 4
+	releasedJournalVersion = 3
+	oldestJournalVersion   = 1
+
+	nonceKeyBytes = 16
 )
 
-// journalEnvelope is the file. Checksum is the SHA-256 of Contents.
-type journalEnvelope struct {
+// journalFileContents is the file. Checksum is the SHA-256 of Contents.
+type journalFileContents struct {
 	Version  int             `json:"version"`
 	Checksum common.Hash     `json:"checksum"`
 	Contents json.RawMessage `json:"contents"`
@@ -32,26 +41,57 @@ type journalContents struct {
 	GenesisHash common.Hash      `json:"genesisHash"`
 	Payer       common.Address   `json:"payer"`
 	Records     []*journalRecord `json:"payouts"`
-	// AccountedNonce and ReservedUntil are those of payoutRun. Version 1 has neither.
+	// These three are described at payoutRun. Payments is indexed by nonce.
+	NonceKey     *hexutil.Big    `json:"nonceKey,omitempty"`
+	InitialCount uint64          `json:"initialCount,omitempty"`
+	Payments     []hexutil.Bytes `json:"payments,omitempty"`
+
+	// The other fields are about the account's own nonces, in a journal that an earlier release has begun.
+
+	// FirstNonce is the lowest that a transaction of any copy may have, and AccountedNonce that of a newer copy.
+	FirstNonce     *uint64 `json:"firstNonce,omitempty"`
 	AccountedNonce *uint64 `json:"accountedNonce,omitempty"`
-	ReservedUntil  uint64  `json:"reservedUntil,omitempty"`
-	// FirstNonce and AccountedBlock are those of payoutRun, from version 3 on.
-	FirstNonce     *uint64      `json:"firstNonce,omitempty"`
+	// AccountedBlock is a final block of the chain on which AccountedNonce was true.
 	AccountedBlock *blockHeader `json:"accountedBlock,omitempty"`
+	// ReservedUntil follows the last nonce that another copy is known to have signed.
+	ReservedUntil uint64 `json:"reservedUntil,omitempty"`
+	Tag           uint64 `json:"tag,omitempty"`
+	// IsClosed is set once no transaction of any copy can execute any more.
+	IsClosed bool `json:"closed,omitempty"`
 }
 
-// journalRecord is one payout. In the file it always has a Transaction.
+// isReleased reports whether an earlier release has begun the journal. It needs convertReleased to have run.
+func (j *journalContents) isReleased() bool { return j.FirstNonce != nil }
+
+// journalRecord is one payout. In the file it has either Nonce and Transfer, or Transaction.
 type journalRecord struct {
-	ID string `json:"id"`
-	// Transaction is the only signed payment of this payout that is, or can still be, executed.
-	Transaction *types.Transaction `json:"transaction"`
-	// Prerequisite, unless it is zero, is the payment that must be final before Transaction is sent.
-	Prerequisite common.Hash `json:"prerequisite,omitzero"`
-	// Replaced lists the earlier payments, which can never be executed.
-	Replaced []common.Hash `json:"replaced,omitempty"`
-	IsPaid   bool          `json:"paid"`
+	ID       string           `json:"id"`
+	Nonce    *uint64          `json:"nonce,omitempty"`
+	Transfer *journalTransfer `json:"transfer,omitempty"`
+	IsPaid   bool             `json:"paid"`
 	// Position is zero unless the payout is paid in a block that was retained when that was found.
 	Position Position `json:"position,omitzero"`
+
+	// Transaction is the payment that an earlier release has signed. isDead is set if it can never execute.
+	Transaction *types.Transaction `json:"transaction,omitempty"`
+	isDead      bool
+	// Prerequisite, unless it is zero, is the transaction that must be final before Transaction is sent.
+	Prerequisite common.Hash `json:"prerequisite,omitzero"`
+	// Replaced lists the transactions before that one.
+	Replaced []common.Hash `json:"replaced,omitempty"`
+}
+
+type journalTransfer struct {
+	To    common.Address `json:"to"`
+	Value *hexutil.Big   `json:"value"`
+	Memo  hexutil.Bytes  `json:"memo,omitempty"`
+}
+
+func (r *journalRecord) getTransfer() Transfer {
+	if signed := r.Transaction; signed != nil {
+		return Transfer{To: *signed.To(), Value: signed.Value(), Memo: signed.Data()}
+	}
+	return Transfer{To: r.Transfer.To, Value: r.Transfer.Value.ToInt(), Memo: r.Transfer.Memo}
 }
 
 // journalFile is a locked journal. It is only ever replaced as a whole, so a crash leaves the old or the new contents.
@@ -97,26 +137,68 @@ func (f *journalFile) read() (*journalContents, error) {
 }
 
 func decodeJournal(encoded []byte) (*journalContents, error) {
-	var envelope journalEnvelope
-	if err := json.Unmarshal(encoded, &envelope); err != nil {
+	var file journalFileContents
+	if err := json.Unmarshal(encoded, &file); err != nil {
 		return nil, err
 	}
-	if envelope.Version < oldestJournalVersion || envelope.Version > journalFormatVersion {
-		return nil, fmt.Errorf("its version is %d, expected %d to %d", envelope.Version, oldestJournalVersion, journalFormatVersion)
+	if file.Version < oldestJournalVersion || file.Version > journalFormatVersion {
+		return nil, fmt.Errorf("its version is %d, expected %d to %d", file.Version, oldestJournalVersion, journalFormatVersion)
 	}
-	if sha256.Sum256(envelope.Contents) != envelope.Checksum {
+	if sha256.Sum256(file.Contents) != file.Checksum {
 		return nil, errors.New("its checksum does not match")
 	}
 	contents := new(journalContents)
-	if err := json.Unmarshal(envelope.Contents, contents); err != nil {
+	if err := json.Unmarshal(file.Contents, contents); err != nil {
 		return nil, err
 	}
-	for index, record := range contents.Records {
-		if record == nil || record.Transaction == nil || record.Transaction.To() == nil {
-			return nil, fmt.Errorf("payout %d has no payment", index)
-		}
+	if err := contents.validate(file.Version); err != nil {
+		return nil, err
+	}
+	if file.Version < journalFormatVersion {
+		contents.convertReleased()
 	}
 	return contents, nil
+}
+
+func (j *journalContents) validate(version int) error {
+	hasPayout := make([]bool, len(j.Payments))
+	for index, record := range j.Records {
+		switch {
+		case record == nil:
+		case record.Nonce == nil && record.Transaction != nil && record.Transaction.To() != nil:
+			continue
+		case record.Nonce == nil || record.Transaction != nil || version < journalFormatVersion:
+		case *record.Nonce < uint64(len(j.Payments)) && record.Transfer != nil && record.Transfer.Value != nil:
+			hasPayout[*record.Nonce] = true
+			continue
+		}
+		return fmt.Errorf("payout %d has no payment", index)
+	}
+	hasTransaction := slices.ContainsFunc(j.Records, func(record *journalRecord) bool { return record.Transaction != nil })
+	switch {
+	case len(j.Records) == 0 || slices.Contains(hasPayout, false) || j.InitialCount > uint64(len(j.Payments)):
+		return errors.New("it has no payouts, or a payment without one")
+	case version < journalFormatVersion:
+		return nil
+	case j.NonceKey == nil || j.NonceKey.ToInt().Sign() == 0:
+		return errors.New("it has no nonceKey")
+	case (hasTransaction || j.isReleased()) && (j.FirstNonce == nil || j.AccountedNonce == nil):
+		return errors.New("it has transactions without firstNonce and accountedNonce")
+	}
+	return nil
+}
+
+// decodePayments does not recover the signatures, which the checksum covers.
+func (j *journalContents) decodePayments() ([]*SignedEnvelope, error) {
+	payments := make([]*SignedEnvelope, len(j.Payments))
+	for nonce, raw := range j.Payments {
+		content := new(envelope.Envelope)
+		if err := content.Decode(raw); err != nil || content.Nonce != uint64(nonce) {
+			return nil, fmt.Errorf("%w: payment %d is not an envelope with that nonce", ErrJournalDamaged, nonce)
+		}
+		payments[nonce] = &SignedEnvelope{content: content, raw: raw, hash: crypto.Keccak256Hash(raw), sender: j.Payer}
+	}
+	return payments, nil
 }
 
 // write returns once contents are durable. The lock makes a fixed temporary name safe, so crashes leave no growing set of files.
@@ -125,7 +207,12 @@ func (f *journalFile) write(contents *journalContents) error {
 	if err != nil {
 		return err
 	}
-	if encoded, err = json.Marshal(journalEnvelope{Version: journalFormatVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}); err != nil {
+	file := journalFileContents{Version: journalFormatVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}
+	if contents.isReleased() && !contents.IsClosed && len(contents.Payments) == 0 {
+		file.Version = releasedJournalVersion
+	}
+	encoded, err = json.Marshal(file)
+	if err != nil {
 		return err
 	}
 	temporary, err := os.OpenFile(f.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -2,68 +2,48 @@ package client
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
-	"math/big"
+	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
-const (
-	maxConcurrentLookups = 32
-	// maxSendAttempts bounds the failed requests in a row of one round. With only one, a round-robin balancer
-	// could pass the request of every round to the same unavailable gateway.
-	maxSendAttempts = 6
-	// maxFinalityWaitBlocks bounds the wait of one round for its confirmed payments. The next
-	// round sends them again, which reveals a void that ended in a rejection.
-	maxFinalityWaitBlocks = 3
-)
+// maxAdditionBytes bounds the memos of an envelope of several added payouts.
+const maxAdditionBytes = 64 << 10
 
-// payoutRun is one call of RunPayouts. It repeats a round until every payout is resolved:
+// payoutRun is one call of RunPayouts. A journal has a random nonce key, which only its copies use. At most one payment
+// executes with each nonce, so signing again at the same nonce is always safe, as after a rejection or a raise of the fee.
 //
-//  1. Read the payer's nonce after a new final block. Each payment below it is final, or can never be executed. Ask
-//     which, and take only answers that cover that block.
-//  2. Sign a payment for each payout that has none that can still be executed, and write the journal. That waits
-//     while the final nonce belongs to a signed payment (see payout_reservation.go).
-//  3. Send the payments from the final nonce on, in order, and wait until they are final.
+//   - The first initialCount nonces each pay one payout of the first run. Every copy of the journal has that order, so
+//     those payments are all sent at once, and the final nonce alone says which are paid.
+//   - Copies may differ in the payouts that were added later. So the next such nonce is signed only when all before it
+//     are final, and the run knows what they have paid. Its envelope pays up to 256 payouts, and names each by a digest
+//     in its access list, from which another copy learns of them.
 //
-// Two invariants make every payout execute at most once. A payment is durable in the journal before it
-// is sent. Once sent, it is replaced only if it is rejected, or if a final block has given its nonce to another payment.
-//
-// A refusal alone never replaces a payment, because its bytes stay valid: funds can arrive, and the
-// payment that took its nonce can be voided. Nor does a run cancel payments, as a Wallet does, so a
-// refusal that it cannot resolve ends the run, and the next run continues there. The exception is a payment
-// from before a raise of the base fee, which no operator could make valid again.
+// A payment is durable in the journal before it is sent.
 type payoutRun struct {
 	client  *Client
 	key     *accountKey
-	payer   common.Address
 	genesis *chain.Genesis
 	file    *journalFile
 	payouts []*payoutState
+	// journal has the fields of the stored file, or of a new one. writeJournal sets its Records and Payments.
+	journal *journalContents
+	// payments holds, for each nonce, the payment that has executed, or else the newest that this copy has signed.
+	payments []*SignedEnvelope
 	// view is the final block that all conclusions refer to. It only advances, along one chain.
 	view *accountView
-	// tag marks the payments of this journal and of its copies. It is 0 for a journal whose payments have none.
-	tag uint64
-	// hasStoredPayments is set once the journal has payments, so that a copy of it may exist.
-	hasStoredPayments bool
-	// accountedNonce is the lowest nonce that a payment of a newer copy may have.
-	accountedNonce uint64
-	// firstNonce is the lowest nonce that a payment of any copy may have.
-	firstNonce uint64
-	// accountedBlock is a final block of the chain on which the stored journal was valid, or nil.
-	accountedBlock *blockHeader
-	// mayBeRestored is set while the chain is not known to have accountedBlock (see payout_restore.go).
-	mayBeRestored bool
-	// reservedUntil follows the greatest nonce that another copy has reserved.
-	reservedUntil uint64
+	// checkedNonce is the number of payments that this run has found on the chain.
+	checkedNonce uint64
 	// isDurable is false at first even for a stored journal: its writer may have been killed before the sync.
 	isDurable bool
 }
@@ -72,233 +52,348 @@ type payoutState struct {
 	journalRecord
 	transfer       Transfer
 	wasPaidEarlier bool
-	// isDead is set if Transaction can never be executed.
-	isDead bool
-	// err is set if the outcome of Transaction can never be known.
+	// err is set if the outcome of an earlier release's payment can never be known.
 	err error
 }
 
 func (p *payoutState) isUnresolved() bool { return !p.IsPaid && p.err == nil }
 
-func (p *payoutState) needsSignature() bool { return p.Transaction == nil || p.isDead }
-
-func (p *payoutState) replaceTransaction(replacement *types.Transaction) {
-	if p.Transaction != nil {
-		p.Replaced = append(p.Replaced, p.Transaction.Hash())
-	}
-	p.Transaction, p.Prerequisite, p.isDead = replacement, common.Hash{}, false
+// needsSignature reports whether the payout has no payment that has executed, or still can.
+func (p *payoutState) needsSignature() bool {
+	return p.isUnresolved() && p.Nonce == nil && (p.Transaction == nil || p.isDead)
 }
 
-// selectPayouts returns the unresolved payouts that match.
 func (r *payoutRun) selectPayouts(isMatch func(*payoutState) bool) []*payoutState {
-	return slices.DeleteFunc(slices.Clone(r.payouts), func(payout *payoutState) bool { return !payout.isUnresolved() || !isMatch(payout) })
+	return slices.DeleteFunc(slices.Clone(r.payouts), func(payout *payoutState) bool { return !isMatch(payout) })
+}
+
+// usesNonceKey is false for a journal of an earlier release that needs no new payment, which works on any chain.
+func (r *payoutRun) usesNonceKey() bool {
+	return len(r.payments) > 0 || slices.ContainsFunc(r.payouts, (*payoutState).needsSignature)
+}
+
+// readNonceKey moves to the journal's own sequence, at the block of from, and checks its used nonces.
+func (r *payoutRun) readNonceKey(ctx context.Context, from *FinalView) (err error) {
+	r.view, err = from.readSequence(ctx, r.key.address, r.journal.NonceKey.ToInt())
+	if err != nil {
+		return err
+	}
+	return r.checkUsedNonces(ctx)
 }
 
 func (r *payoutRun) payAll(ctx context.Context) error {
-	var err, lastObstacle error
-	for err == nil && slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
-		var obstacle error
-		if obstacle, err = r.runRound(ctx); ctx.Err() == nil {
+	var lastObstacle error
+	for slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
+		obstacle, err := r.runRound(ctx)
+		if ctx.Err() == nil {
 			lastObstacle = obstacle
 		}
-		if err == nil && obstacle != nil {
-			err = r.advanceView(ctx)
-		}
 		if err == nil {
-			err = r.resolveUsedNonces(ctx)
+			err = r.checkUsedNonces(ctx)
 		}
-	}
-	if err != nil && ctx.Err() != nil && lastObstacle != nil {
-		err = fmt.Errorf("%w; the last send failed with: %s", err, lastObstacle.Error())
-	}
-	err = markInterruption(ctx, err)
-	if index := slices.IndexFunc(r.payouts, func(payout *payoutState) bool { return payout.err != nil }); err == nil && index >= 0 {
-		err = fmt.Errorf("payout %q: %w", r.payouts[index].ID, r.payouts[index].err)
-	}
-	if r.isDurable || err == nil && len(r.payouts) > 0 {
-		err = errors.Join(err, r.writeJournal())
-	}
-	return err
-}
-
-// markInterruption adds ErrOutcomeUnknown to the error of a run whose context has ended.
-func markInterruption(ctx context.Context, err error) error {
-	if err != nil && ctx.Err() != nil {
-		return fmt.Errorf("%w: run again with the same journal: %w", ErrOutcomeUnknown, err)
-	}
-	return err
-}
-
-// runRound does steps 2 and 3. It returns in obstacle why it stopped sending, if a later round may get further.
-func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
-	if err := r.signBatch(r.client.getGasPrice(ctx, r.genesis)); err != nil {
-		return nil, err
-	}
-	if !r.isDurable {
-		if err := r.writeJournal(); err != nil {
-			return nil, err
-		}
-	}
-	unsent := r.listSendablePayouts()
-	if len(unsent) == 0 {
-		return r.passReservedNonces(ctx)
-	}
-	transactions := make([]*types.Transaction, len(unsent))
-	for index, payout := range unsent {
-		transactions[index] = payout.Transaction
-	}
-	sentCount, refusal := r.sendPayments(ctx, transactions)
-	switch {
-	case refusal == nil:
-		return nil, r.waitForFinalNonce(ctx, transactions[sentCount-1].Nonce()+1)
-	case !isDefinite(refusal) || getCode(refusal) == CodeNonceGap:
-		return refusal, nil
-	}
-	blocked := unsent[sentCount]
-	// The view must be later than a rejection that caused the refusal.
-	if err := r.advanceView(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.lookUpOutcomes(ctx, []*payoutState{blocked}); err != nil || blocked.isDead || !blocked.isUnresolved() {
-		return nil, err
-	}
-	if r.client.learnBaseFee(refusal) {
-		return r.cancelUnderpriced(ctx, transactions[sentCount:])
-	}
-	// The refusal is only quoted, because an *Error would invite the caller to pay in another way.
-	return nil, fmt.Errorf("payout %q was refused, and later ones wait for it; remove the cause and run again with the same journal: %s", blocked.ID, refusal.Error())
-}
-
-// cancelUnderpriced sends transactions, with a transfer of zero in place of each that does not cover the gas price.
-// Once those are final, a later round replaces the payments. Its results are those of runRound.
-func (r *payoutRun) cancelUnderpriced(ctx context.Context, transactions []*types.Transaction) (obstacle, err error) {
-	gasPrice := r.client.getGasPrice(ctx, r.genesis)
-	for index, transaction := range transactions {
-		if transaction.GasFeeCapIntCmp(new(big.Int).SetUint64(gasPrice)) < 0 {
-			if transactions[index], err = r.signCancellation(gasPrice, transaction.Nonce()); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return r.sendCancellations(ctx, transactions, "was signed for a lower base fee")
-}
-
-// sendCancellations sends transactions, of which the first is a cancellation for reason. Its results are those of runRound.
-func (r *payoutRun) sendCancellations(ctx context.Context, transactions []*types.Transaction, reason string) (obstacle, err error) {
-	switch sentCount, refusal := r.sendPayments(ctx, transactions); {
-	case sentCount > 0:
-		return nil, r.waitForFinalNonce(ctx, transactions[sentCount-1].Nonce()+1)
-	case !isDefinite(refusal) || getCode(refusal) == CodeNonceGap || r.client.learnBaseFee(refusal):
-		return refusal, nil
-	default:
-		return nil, fmt.Errorf("the payment with nonce %d %s, and its cancellation was refused: %s", transactions[0].Nonce(), reason, refusal.Error())
-	}
-}
-
-func (r *payoutRun) advanceView(ctx context.Context) error {
-	next, err := r.view.waitForNextAccountView(ctx)
-	if err == nil {
-		r.view = next
-	}
-	return err
-}
-
-func (r *payoutRun) getPendingNonce(ctx context.Context) (uint64, error) {
-	var nonce hexutil.Uint64
-	err := r.view.Call(ctx, &nonce, "eth_getTransactionCount", r.payer, "pending")
-	return uint64(nonce), quoteError(err)
-}
-
-// waitForFinalNonce advances the view by at least one block. It also returns nil after maxFinalityWaitBlocks.
-func (r *payoutRun) waitForFinalNonce(ctx context.Context, expectedNonce uint64) error {
-	for range maxFinalityWaitBlocks {
-		if err := r.advanceView(ctx); err != nil || r.view.nonce >= expectedNonce {
-			return err
+		if err != nil {
+			return addObstacle(ctx, err, lastObstacle)
 		}
 	}
 	return nil
 }
 
-// resolveUsedNonces is step 1. If it succeeds, a payout that needs a signature has no payment on the chain.
-func (r *payoutRun) resolveUsedNonces(ctx context.Context) error {
-	if err := r.lookUpUsedNonces(ctx); err != nil || !r.hasStoredPayments || !r.mayBeRestored && len(r.selectPayouts((*payoutState).needsSignature)) == 0 {
-		return err
+// runRound sends the payments from the final nonce on, and advances the view. It returns in obstacle why it stopped
+// sending, if a later round may get further.
+func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
+	if err := r.signNextPayments(ctx); err != nil {
+		return nil, err
 	}
-	if err := r.accountForUnknownPayments(ctx); err != nil || !r.mayBeRestored {
-		return err
+	if err := r.makeDurable(); err != nil {
+		return nil, err
 	}
-	return r.checkStoredPayments()
-}
-
-func (r *payoutRun) lookUpUsedNonces(ctx context.Context) error {
-	return r.lookUpOutcomes(ctx, r.selectPayouts(func(payout *payoutState) bool {
-		return !payout.needsSignature() && payout.Transaction.Nonce() < r.view.nonce
-	}))
-}
-
-// lookUpOutcomes marks each payout whose payment has a permanent outcome.
-func (r *payoutRun) lookUpOutcomes(ctx context.Context, payouts []*payoutState) error {
-	defer r.resolvePrerequisites()
-	return runLookups(ctx, payouts, func(ctx context.Context, payout *payoutState) error {
-		outcome, err := r.view.getOutcome(ctx, payout.Transaction)
-		payout.IsPaid, payout.Position, payout.isDead, payout.err = outcome.isFinal, outcome.position, outcome.isDead, outcome.undecidable
-		return err
+	first := r.view.nonce
+	unsent := r.payments[first:max(first+1, r.journal.InitialCount)]
+	sentCount, refusal := sendInOrder(ctx, r.client, unsent)
+	r.view, err = r.view.waitForNonce(ctx, first+uint64(sentCount))
+	if err != nil || !isVerdict(refusal) {
+		return refusal, err
+	}
+	blocked := unsent[sentCount]
+	// The view is later than a rejection that caused the refusal.
+	outcome, err := r.view.getOutcome(ctx, blocked)
+	switch {
+	case err != nil || blocked.Nonce() < r.view.nonce:
+		return refusal, err
+	case outcome.isDead:
+		return refusal, r.signAgain(ctx, unsent[sentCount:sentCount+1])
+	case r.client.learnBaseFee(refusal):
+		return refusal, r.signAgain(ctx, unsent[sentCount:])
+	}
+	index := slices.IndexFunc(r.payouts, func(payout *payoutState) bool {
+		return payout.Nonce != nil && *payout.Nonce == blocked.Nonce()
 	})
+	return nil, describeRefusal(r.payouts[index], refusal)
 }
 
-// runLookups calls lookUp for each element concurrently, and returns the first error.
-func runLookups[Element any](ctx context.Context, elements []Element, lookUp func(context.Context, Element) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLookups)
-	for _, element := range elements {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return lookUp(ctx, element)
+// signNextPayments signs the payouts of a new journal, or the next added ones if no payment is open.
+func (r *payoutRun) signNextPayments(ctx context.Context) error {
+	if r.view.nonce < uint64(len(r.payments)) {
+		return nil
+	}
+	unsigned := r.selectPayouts((*payoutState).needsSignature)
+	groups := [][]*payoutState{selectAddition(unsigned)}
+	isInitial := len(r.journal.Records) == 0
+	if isInitial {
+		groups = slices.Collect(slices.Chunk(unsigned, 1))
+	}
+	contents := make([]*envelope.Envelope, len(groups))
+	for index, group := range groups {
+		contents[index] = r.buildContent(r.view.nonce+uint64(index), group, !isInitial)
+	}
+	signed, err := r.signContents(ctx, contents)
+	if err != nil {
+		return err
+	}
+	for index, group := range groups {
+		for _, payout := range group {
+			payout.assignNonce(signed[index].Nonce())
+		}
+	}
+	r.payments = append(r.payments, signed...)
+	if isInitial {
+		r.journal.InitialCount = uint64(len(signed))
+	}
+	r.isDurable = false
+	return nil
+}
+
+// selectAddition returns the first of unsigned that fit into one envelope.
+func selectAddition(unsigned []*payoutState) []*payoutState {
+	byteCount := 0
+	for index, payout := range unsigned {
+		byteCount += len(payout.transfer.Memo)
+		if index == envelope.MaxCallCount || index > 0 && byteCount > maxAdditionBytes {
+			return unsigned[:index]
+		}
+	}
+	return unsigned
+}
+
+func (r *payoutRun) buildContent(nonce uint64, payouts []*payoutState, isAddition bool) *envelope.Envelope {
+	content := &envelope.Envelope{NonceKey: *uint256.MustFromBig(r.journal.NonceKey.ToInt()), Nonce: nonce}
+	var digests []common.Hash
+	for _, payout := range payouts {
+		transfer := payout.transfer
+		call := envelope.Call{To: transfer.To, Value: *uint256.MustFromBig(transfer.Value), Input: transfer.Memo}
+		content.Calls = append(content.Calls, call)
+		digests = append(digests, r.computeDigest(payout))
+	}
+	if isAddition {
+		content.AccessList = types.AccessList{{StorageKeys: digests}}
+	}
+	return content
+}
+
+// computeDigest is equal for payouts that are interchangeable.
+func (r *payoutRun) computeDigest(payout *payoutState) common.Hash {
+	debt := newDebtKey(payout.ID, payout.transfer)
+	return sha256.Sum256(chain.MustEncodeRLP([]any{r.journal.NonceKey.ToInt(), debt.id, debt.to, debt.value, debt.memo}))
+}
+
+func (r *payoutRun) signContents(ctx context.Context, contents []*envelope.Envelope) ([]*SignedEnvelope, error) {
+	gasPrice := r.client.getGasPrice(ctx, r.genesis)
+	signed := make([]*SignedEnvelope, len(contents))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, content := range contents {
+		group.Go(func() (err error) {
+			signed[index], err = signContent(r.key, content, r.genesis.ChainID, gasPrice)
+			return err
 		})
 	}
-	return group.Wait()
+	return signed, group.Wait()
+}
+
+// signAgain gives consecutive payments a new hash and the current fee cap.
+func (r *payoutRun) signAgain(ctx context.Context, payments []*SignedEnvelope) error {
+	contents := make([]*envelope.Envelope, len(payments))
+	for index, payment := range payments {
+		contents[index] = new(*payment.content)
+	}
+	signed, err := r.signContents(ctx, contents)
+	if err == nil {
+		copy(r.payments[payments[0].Nonce():], signed)
+		r.isDurable = false
+	}
+	return err
+}
+
+// checkUsedNonces marks the payouts that the nonces below the view's have paid.
+func (r *payoutRun) checkUsedNonces(ctx context.Context) error {
+	byNonce := map[uint64][]*payoutState{}
+	for _, payout := range r.payouts {
+		if payout.Nonce != nil {
+			byNonce[*payout.Nonce] = append(byNonce[*payout.Nonce], payout)
+		}
+	}
+	unknown, err := r.lookUpOwnPayments(ctx, byNonce)
+	if err == nil && len(unknown) > 0 {
+		err = r.adoptPayments(ctx, unknown, byNonce)
+	}
+	if err != nil {
+		return err
+	}
+	r.checkedNonce = r.view.nonce
+	for _, payout := range r.payouts {
+		if payout.IsPaid && payout.Nonce != nil && *payout.Nonce >= r.view.nonce {
+			return describeLostPayout(payout, r.view, r.payments[*payout.Nonce].hash)
+		}
+	}
+	return nil
+}
+
+// lookUpOwnPayments returns the used nonces at which another payment than the journal's has executed, or may have.
+func (r *payoutRun) lookUpOwnPayments(
+	ctx context.Context, byNonce map[uint64][]*payoutState,
+) (unknown []uint64, _ error) {
+	storedEnd := min(r.view.nonce, uint64(len(r.payments)))
+	isKnown := make([]bool, r.view.nonce)
+	err := runLookups(ctx, r.payments[min(r.checkedNonce, storedEnd):storedEnd],
+		func(ctx context.Context, payment *SignedEnvelope) error {
+			nonce := payment.Nonce()
+			outcome, err := r.view.getOutcome(ctx, payment)
+			isSettled := nonce < r.journal.InitialCount || byNonce[nonce][0].IsPaid
+			isKnown[nonce] = outcome.isFinal || outcome.undecidable != nil && isSettled
+			if isKnown[nonce] {
+				markPaid(byNonce[nonce], outcome.position)
+			}
+			return err
+		})
+	for nonce := r.checkedNonce; nonce < r.view.nonce; nonce++ {
+		if !isKnown[nonce] {
+			unknown = append(unknown, nonce)
+		}
+	}
+	return unknown, err
+}
+
+func markPaid(payouts []*payoutState, position Position) {
+	for _, payout := range payouts {
+		payout.IsPaid = true
+		if position != (Position{}) {
+			payout.Position = position
+		}
+	}
+}
+
+// adoptPayments reads the payments with nonces, which another copy has signed, or this one before it signed again.
+func (r *payoutRun) adoptPayments(ctx context.Context, nonces []uint64, byNonce map[uint64][]*payoutState) error {
+	found, err := r.view.findPayments(ctx, nonces, nil)
+	isPruned := getCode(err) == CodeExpired
+	if err != nil && !isPruned {
+		return quoteError(err)
+	}
+	for _, nonce := range nonces {
+		executed := found[nonce]
+		switch {
+		case executed == nil && nonce >= r.journal.InitialCount:
+			return r.describePrunedPayments(ctx, err)
+		case executed == nil:
+			markPaid(byNonce[nonce], Position{})
+			continue
+		case nonce >= r.journal.InitialCount:
+			if err := r.assignAddition(executed); err != nil {
+				return err
+			}
+		default:
+			markPaid(byNonce[nonce], executed.position)
+		}
+		signed, err := newSignedEnvelope(executed.Envelope.Envelope, r.key.address)
+		if err != nil {
+			return err
+		}
+		if nonce == uint64(len(r.payments)) {
+			r.payments = append(r.payments, nil)
+		}
+		r.payments[nonce] = signed
+		r.isDurable = false
+	}
+	return nil
+}
+
+// assignAddition marks the payouts that executed has paid, and frees those that this copy had signed at its nonce. It
+// changes nothing if it fails.
+func (r *payoutRun) assignAddition(executed *listedPayment) error {
+	unpaid := map[common.Hash][]*payoutState{}
+	var displaced, paid []*payoutState
+	for _, payout := range r.payouts {
+		isDisplaced := payout.Nonce != nil && *payout.Nonce >= executed.Nonce
+		if isDisplaced && payout.IsPaid {
+			return fmt.Errorf("%w: a restore of the chain has removed the payment of payout %q, and another copy of %s "+
+				"has since made payment %s; use that copy, and do not send the lost payments again",
+				ErrJournalOutdated, payout.ID, r.file.path, executed.Hash)
+		}
+		if isDisplaced {
+			displaced = append(displaced, payout)
+		}
+		if isDisplaced || payout.needsSignature() {
+			digest := r.computeDigest(payout)
+			unpaid[digest] = append(unpaid[digest], payout)
+		}
+	}
+	content := executed.Envelope
+	for index, call := range content.Calls {
+		var digest common.Hash
+		if len(content.AccessList) > 0 && index < len(content.AccessList[0].StorageKeys) {
+			digest = content.AccessList[0].StorageKeys[index]
+		}
+		if len(unpaid[digest]) == 0 {
+			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; use that copy, or add that payout "+
+				"to the list with the ID that it had there", ErrJournalOutdated, r.file.path, call.Value.Dec(), call.To, executed.Hash)
+		}
+		paid = append(paid, unpaid[digest][0])
+		unpaid[digest] = unpaid[digest][1:]
+	}
+	for _, payout := range displaced {
+		payout.Nonce = nil
+	}
+	for _, payout := range paid {
+		payout.assignNonce(executed.Nonce)
+		payout.wasPaidEarlier = true
+	}
+	markPaid(paid, executed.position)
+	return nil
+}
+
+func (p *payoutState) assignNonce(nonce uint64) {
+	p.Nonce = &nonce
+	p.Transaction = nil
+	p.Prerequisite = common.Hash{}
+	p.isDead = false
+}
+
+// makeDurable writes the journal if a payment in it may be missing on disk.
+func (r *payoutRun) makeDurable() error {
+	if r.isDurable {
+		return nil
+	}
+	return r.writeJournal()
 }
 
 func (r *payoutRun) writeJournal() error {
-	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer, FirstNonce: &r.firstNonce, AccountedNonce: &r.accountedNonce, ReservedUntil: r.reservedUntil}
-	if contents.AccountedBlock = &r.view.block; r.mayBeRestored {
-		// That is nil unless this run had nothing to pay. The next run may reach the block that this one could not.
-		contents.AccountedBlock = r.accountedBlock
-	}
+	r.journal.Records = nil
 	for _, payout := range r.payouts {
-		if payout.Transaction != nil {
-			contents.Records = append(contents.Records, &payout.journalRecord)
+		if payout.Nonce != nil {
+			payout.Transfer = &journalTransfer{payout.transfer.To, (*hexutil.Big)(payout.transfer.Value), payout.transfer.Memo}
+		}
+		if payout.Nonce != nil || payout.Transaction != nil {
+			r.journal.Records = append(r.journal.Records, &payout.journalRecord)
 		}
 	}
-	err := r.file.write(contents)
-	if r.isDurable = err == nil; err != nil {
+	r.journal.Payments = make([]hexutil.Bytes, len(r.payments))
+	for nonce, payment := range r.payments {
+		r.journal.Payments[nonce] = payment.raw
+	}
+	err := r.file.write(r.journal)
+	r.isDurable = err == nil
+	if err != nil {
 		return fmt.Errorf("write the payout journal: %w", err)
 	}
 	return nil
-}
-
-// sendPayments sends transactions in order, up to the first whose nonce the chain does not pass.
-func (r *payoutRun) sendPayments(ctx context.Context, transactions []*types.Transaction) (sentCount int, refusal error) {
-	for failureCount := 0; sentCount < len(transactions); {
-		rest := transactions[sentCount:]
-		request := make([]signedPayment, r.client.countRequestPayments(len(rest), func(index int) signedPayment { return rest[index] }))
-		for index := range request {
-			request[index] = rest[index]
-		}
-		results := r.client.attemptSend(ctx, request)
-		index := slices.IndexFunc(results, func(result sendResult) bool {
-			return result.err != nil && !isNonceTooLow(result.err) && !errors.Is(result.err, ErrOutcomeUnknown)
-		})
-		if index < 0 {
-			sentCount, failureCount = sentCount+len(results), 0
-			continue
-		}
-		sentCount, refusal = sentCount+index, results[index].err
-		if failureCount++; isDefinite(refusal) || failureCount == maxSendAttempts || ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
-			return sentCount, refusal
-		}
-	}
-	return sentCount, nil
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -101,7 +102,7 @@ func (p *payroll) finishAndRequirePaidOnce() []client.PayoutResult {
 func (p *payroll) assertInJournal(payment *chain.Payment) {
 	journal, err := os.ReadFile(p.journalPath)
 	assert.NoError(p.t, err)
-	assert.Contains(p.t, string(journal), `"hash":"`+payment.Hash.Hex())
+	assert.Contains(p.t, string(journal), hexutil.Encode(payment.Raw))
 }
 
 // payFromAnotherProgram uses the payer's next count nonces.
@@ -127,7 +128,7 @@ func TestPayoutsSurviveLostAnswers(t *testing.T) {
 func TestPayoutIsInTheJournalBeforeItIsSent(t *testing.T) {
 	p := newPayroll(t, 5)
 	p.runUntilNonce(2)
-	p.payFromAnotherProgram(2)
+	p.addPayout()
 	p.setInterceptors(func(payment *chain.Payment) error {
 		p.assertInJournal(payment)
 		return nil
@@ -135,39 +136,55 @@ func TestPayoutIsInTheJournalBeforeItIsSent(t *testing.T) {
 	p.finishAndRequirePaidOnce()
 }
 
-func TestPayoutIsNotReplacedUntilAQuorumHasFinalizedItsNonce(t *testing.T) {
-	for name, isFinalityStopped := range map[string]bool{"the nonce is not final": true, "a solo producer answers": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := newPayroll(t, 1)
-			p.runUntilNonce(0)
-			p.payFromAnotherProgram(1)
-			ctx, cancel := context.WithCancel(newContext(t))
-			defer cancel()
-			questionCount := 0
-			countQuestion := func() {
-				if questionCount++; questionCount == 2 {
-					cancel()
-				}
-			}
-			p.cluster.isFinalityStopped.Store(isFinalityStopped)
-			p.setInterceptors(
-				func(*chain.Payment) error { countQuestion(); return nil },
-				func(common.Hash, bool) (status client.Status, _ error) {
-					if countQuestion(); !isFinalityStopped {
-						status = client.StatusUnknown
-					}
-					return status, nil
-				})
-			_, err := p.run(ctx)
-			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-			require.Zero(t, p.getReceivedAmount(p.payouts[0]))
+func TestAnotherProgramUsesTheKeyDuringARun(t *testing.T) {
+	p := newPayroll(t, 5)
+	p.runUntilNonce(2)
+	other := *p
+	p.interceptSends(func(int64) bool {
+		other.payFromAnotherProgram(2)
+		return true
+	})
+	p.finishAndRequirePaidOnce()
+	// No payout was signed again, and no nonce was cancelled.
+	assert.Len(t, p.cluster.executed, len(p.payouts)+int(p.cluster.getMerchantBalance()))
+}
 
-			p.cluster.isFinalityStopped.Store(false)
-			p.setInterceptors(nil, nil)
-			p.finishAndRequirePaidOnce()
-		})
+func TestManyAddedPayoutsShareEnvelopes(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	for range 300 {
+		p.addPayout()
 	}
+	p.payouts[298].Memo = bytes.Repeat([]byte{1}, 128<<10-256)
+	p.finishAndRequirePaidOnce()
+	assert.Len(t, p.cluster.executed, 1+4)
+}
+
+func TestNewJournalNeedsThePaymentTypes(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.url = newInactiveCluster().startGateway(t, nil)
+	_, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrPaymentTypesInactive)
+	require.NoFileExists(t, p.journalPath)
+}
+
+func TestPrunedPayoutsAreNeverPaidAgain(t *testing.T) {
+	for _, pruned := range []error{errPrunedMatch, errPrunedUnknown} {
+		p := newPayroll(t, 3)
+		p.runUntilNonce(1)
+		p.pruneFirstPayment(pruned)
+		p.finishAndRequirePaidOnce()
+	}
+}
+
+func (p *payroll) pruneFirstPayment(pruned error) {
+	p.cluster.prunedCount = 1
+	p.setInterceptors(nil, func(hash common.Hash, isExecuted bool) (client.Status, error) {
+		if isExecuted && p.cluster.indexes[hash] == 0 {
+			return "", pruned
+		}
+		return "", nil
+	})
 }
 
 func TestRejectedPayoutIsSignedAgain(t *testing.T) {
@@ -213,35 +230,11 @@ func TestPayoutsAboveTheBalanceAreNotSigned(t *testing.T) {
 	require.NoFileExists(t, p.journalPath)
 }
 
-func TestPrunedPayoutsAreNeverPaidAgain(t *testing.T) {
-	for _, pruned := range []error{errPrunedMatch, errPrunedUnknown} {
-		p := newPayroll(t, 3)
-		p.runUntilNonce(1)
-		p.setInterceptors(nil, func(hash common.Hash, isExecuted bool) (client.Status, error) {
-			if isExecuted && p.cluster.indexes[hash] == 0 {
-				return "", pruned
-			}
-			return "", nil
-		})
-		results, err := p.run(newContext(t))
-		if pruned == errPrunedMatch { //nolint:errorlint // The loop variable is not wrapped.
-			require.NoError(t, err)
-		} else {
-			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-			require.ErrorIs(t, results[0].Err, client.ErrOutcomeUnknown)
-		}
-		for index, payout := range p.payouts {
-			assert.Equal(t, results[index].Err == nil, results[index].IsPaid)
-			assert.Equal(t, payout.Value.Uint64(), p.getReceivedAmount(payout))
-		}
-	}
-}
-
 func TestPrunedPayoutsCountAsPaidWhileAProducerIsDown(t *testing.T) {
 	p := newPayroll(t, 3)
 	p.finishAndRequirePaidOnce()
 	p.addPayout()
-	p.runUntilNonce(3)
+	p.runUntilRequest(0)
 	p.setInterceptors(nil, func(_ common.Hash, isExecuted bool) (client.Status, error) {
 		if isExecuted {
 			return "", nodeError{client.CodeUnavailable, "refused", map[string]any{"prunedMatch": map[string]any{"blockNumber": "0x3", "transactionIndex": "0x4"}}}

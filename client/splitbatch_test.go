@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
 
@@ -49,7 +51,10 @@ func TestListingFromBeforeARestoreInASplitBatchPaysNobodyTwice(t *testing.T) {
 	restore := p.copyJournal()
 	// The lost chain has another payment with the nonce that the newer copy of the journal uses.
 	lost := p.cluster.clone(t)
-	require.NoError(t, lost.execute(network.SignPayment(0, 1, merchant, 1, nil)))
+	other := p.fork()
+	other.cluster, other.url = lost, lost.startGateway(t, nil)
+	other.payouts = append(other.payouts, client.Payout{ID: "other", Transfer: client.Transfer{To: merchant, Value: common.Big1}})
+	other.finishAndRequirePaidOnce()
 	p.addPayout()
 	p.finishAndRequirePaidOnce()
 	restore()

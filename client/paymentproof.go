@@ -79,7 +79,7 @@ func (c *Client) GetPaymentProof(ctx context.Context, hash common.Hash) (*Paymen
 // ProvePayment fetches a preconfirmed or final payment and its proof, and checks both. Unlike an event or a receipt,
 // the result needs no trust in the gateway: its fields come from the signed transaction whose hash the proof
 // names. Its Status is StatusFinal for a FinalityProof, and otherwise StatusPreconfirmed. A payment that is not a plain
-// transfer has only the Transfers that the proof discloses, and neither From nor FeePayer.
+// transfer has the Transfers that the proof discloses, and no FeePayer. It has From only beside To.
 // It keeps the configuration changes of verifier current: see RefreshConfigChanges.
 func (c *Client) ProvePayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *PaymentProof, error) {
 	return c.fetchProvenPayment(ctx, verifier, hash, c.GetPaymentProof)
@@ -156,6 +156,10 @@ func describeProvenTransfers(paymentProof *PaymentProof) *Payment {
 			Index: uint64(transfer.Index), From: transfer.From, To: transfer.To, Asset: transfer.Asset,
 			Value: (*uint256.Int)(transfer.Value).ToBig(), Memo: transfer.Memo,
 		})
+	}
+	if len(payment.Transfers) == 1 && payment.Transfers[0].Asset == NativeAsset && payment.Transfers[0].From != HoldsAddress {
+		only := payment.Transfers[0]
+		payment.From, payment.To, payment.Value, payment.Memo = only.From, only.To, only.Value, only.Memo
 	}
 	return payment
 }

@@ -65,8 +65,8 @@ type Payment struct {
 	Time time.Time
 	// Fee is what the sender paid beside Value. Only a listing sets it.
 	Fee *big.Int
-	// Transfers is nil in a plain transfer. Otherwise it replaces To, Value and Memo, and holds the transfers that the
-	// listed or followed addresses may see. ListTransfers reads both forms.
+	// Transfers is nil in a plain transfer. Otherwise it holds the transfers that the reader may see, and To, Value
+	// and Memo are zero unless that is one transfer of the native asset. ListTransfers reads both forms.
 	Transfers []PaymentTransfer
 	// FeePayer is set with Transfers, and paid the fee in place of From.
 	FeePayer common.Address

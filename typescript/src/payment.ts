@@ -23,7 +23,7 @@ export class NoProofError extends Error {
 
 /** A payment whose every field is proven. Addresses have their EIP-55 checksums. */
 export interface ProvenPayment extends Omit<ProvenPosition, "transfers">, PaymentContent {
-  /** The zero address, unless the payment is a plain transfer. Each of transfers has its own. */
+  /** The zero address if to is. Each of transfers has its own. */
   from: Address;
   /** The inputs of verifyPayment. Store both. rawTransaction is "0x" if the proof itself has the transfers. */
   proof: unknown;
@@ -35,7 +35,11 @@ export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransac
   if (!isHex(rawTransaction) || rawTransaction.length % 2 !== 0) throw new InvalidProofError("rawTransaction is not whole bytes in hex");
   const hash = rawTransaction === "0x" ? readClaimedHash(proof) : keccak256(rawTransaction);
   const { transfers, ...position } = verifyProof(genesis, proof, hash);
-  if (transfers) return { ...position, ...describeTransfers(transfers), from: zeroAddress, proof, rawTransaction };
+  if (transfers) {
+    const content = describeTransfers(transfers);
+    const from = content.to === zeroAddress ? zeroAddress : transfers[0]!.from;
+    return { ...position, ...content, from, proof, rawTransaction };
+  }
   if (rawTransaction === "0x") throw new InvalidProofError("the proof of a plain transfer needs its rawTransaction");
   const { chainId, to, value = 0n, data = "0x" } = parseTransaction(rawTransaction);
   if (chainId !== genesis.chainId || !to) {

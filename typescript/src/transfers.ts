@@ -28,7 +28,7 @@ export interface Transfer {
 export interface PaymentContent {
   /** The transfers that the reader may see. A plain transfer has one. */
   transfers: Transfer[];
-  /** These repeat a plain transfer. In any other payment they are the zero address, 0 and "0x". */
+  /** These repeat the transfer if there is only one, of the native asset. Else they are the zero address, 0 and "0x". */
   to: Address;
   value: bigint;
   memo: Hex;
@@ -39,7 +39,10 @@ export function describePlainTransfer({ from, to, value, memo }: Omit<Transfer, 
 }
 
 export function describeTransfers(transfers: Transfer[]): PaymentContent {
-  return { to: zeroAddress, value: 0n, memo: "0x", transfers };
+  const [first] = transfers;
+  const isLikePlain = transfers.length === 1 && first?.asset === zeroAddress && !isAddressEqual(first.from, holdsAddress);
+  const { to, value, memo } = isLikePlain ? first : { to: zeroAddress, value: 0n, memo: "0x" } as const;
+  return { to, value, memo, transfers };
 }
 
 /**

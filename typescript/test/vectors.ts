@@ -58,7 +58,7 @@ export async function checkVectors(file: VectorFile): Promise<number> {
     const { transfers = [] } = verifyProof(genesis, proof, proof.transactionHash);
     const { disclosed = [] } = proof.transfers;
     const payment = await verifyPayment(genesis, JSON.stringify(proof), "0x");
-    checkFields(name, payment, { hash: proof.transactionHash, value: 0n });
+    checkFields(name, payment, { hash: proof.transactionHash, value: BigInt(disclosed.length === 1 ? disclosed[0]!.value : 0) });
     checkFields(name, transfers, { length: disclosed.length });
     for (const [index, { to, value }] of disclosed.entries()) {
       checkFields(name, transfers[index] ?? {}, { to: getAddress(to), value: BigInt(value), memo: stringToHex("order 7") });

@@ -95,6 +95,10 @@ func (jsonEncoding) encodePayment(
 	if explicit := payment.explicit; explicit != nil {
 		object = object.addBytes("feePayer", explicit.Effects.FeePayer[:]).addKey("transfers")
 		object = explicit.Effects.AppendTransfersJSON(object, explicit.Raw, filter.contains)
+		if plain := explicit.Effects.FindPlainTransfer(filter.contains); plain != nil {
+			object = object.addBytes("to", plain.To[:]).addString("value", plain.Value.Hex()).
+				addBytes("memo", plain.Memo.GetBytes(explicit.Raw))
+		}
 	} else {
 		object = object.addBytes("to", payment.receiver[:]).addString("value", payment.value.Hex()).
 			addBytes("memo", payment.memo)

@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
@@ -145,18 +146,20 @@ func appendListedPayment(
 	return append(buffer, '}')
 }
 
-// appendListedTransfers appends the fields of a plain transfer, or else the array of the transfers that address may
-// see.
+// appendListedTransfers appends the array of the transfers that address may see, unless the payment is a plain transfer,
+// and the fields of a plain transfer if it is like one.
 func appendListedTransfers(buffer []byte, address common.Address, payment *chain.Payment) []byte {
+	plain := &effects.Transfer{To: payment.To, Value: payment.Value, Memo: payment.Memo}
 	if explicit := payment.Effects; explicit != nil {
+		isOwn := func(party common.Address) bool { return party == address }
 		buffer = appendData(buffer, `,"feePayer":`, explicit.FeePayer[:])
-		buffer = append(buffer, `,"transfers":`...)
-		return explicit.AppendTransfersJSON(buffer, payment.Raw, func(party common.Address) bool { return party == address })
+		buffer = explicit.AppendTransfersJSON(append(buffer, `,"transfers":`...), payment.Raw, isOwn)
+		plain = explicit.FindPlainTransfer(isOwn)
 	}
-	for _, transfer := range payment.Transfers() {
-		buffer = appendData(buffer, `,"to":`, transfer.To[:])
-		buffer = appendWideQuantity(buffer, `,"value":`, &transfer.Value)
-		buffer = appendData(buffer, `,"memo":`, transfer.Memo.GetBytes(payment.Raw))
+	if plain == nil {
+		return buffer
 	}
-	return buffer
+	buffer = appendData(buffer, `,"to":`, plain.To[:])
+	buffer = appendWideQuantity(buffer, `,"value":`, &plain.Value)
+	return appendData(buffer, `,"memo":`, plain.Memo.GetBytes(payment.Raw))
 }

@@ -55,6 +55,7 @@ func TestListingShowsEachPartyItsOwnTransfers(t *testing.T) {
 		payments := node.call("zanzibar_listPayments", allocation.DeriveDevnetAddress(wallet)).Get("payments").Array()
 		require.Len(t, payments, 1)
 		require.JSONEq(t, expected, payments[0].Get("transfers.#.[index,value,memo]").Raw, "wallet %d", wallet)
+		require.Equal(t, map[uint64]string{seller: "0x50", courier: "0x7"}[wallet], payments[0].Get("value").Str)
 		require.Equal(t, fmt.Sprintf("%#x", allocation.DeriveDevnetAddress(feePayer)), payments[0].Get("feePayer").Str)
 		require.Equal(t, fmt.Sprintf("%#x", chainfixture.SplitGas*node.network.Genesis.BaseFee), payments[0].Get("fee").Str)
 	}

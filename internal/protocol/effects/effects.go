@@ -12,6 +12,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 )
 
 // Effects are the changes of one payment. They apply in the order of the fields, and all or not at all.
@@ -86,6 +88,18 @@ func (e *Effects) selectTransfers(isOwn func(common.Address) bool) iter.Seq2[int
 			}
 		}
 	}
+}
+
+// FindPlainTransfer returns the only transfer that selectTransfers yields, if a signer pays the native asset with it, or
+// nil. To that reader the payment is like a plain transfer.
+func (e *Effects) FindPlainTransfer(isOwn func(common.Address) bool) (only *Transfer) {
+	for _, transfer := range e.selectTransfers(isOwn) {
+		if only != nil || !transfer.IsNative() || transfer.From != e.Sender || e.Sender == contract.HoldsAddress {
+			return nil
+		}
+		only = transfer
+	}
+	return only
 }
 
 // AppendTransfersJSON appends the APIs' array of the transfers that selectTransfers yields. signed is the transaction.

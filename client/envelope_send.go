@@ -145,7 +145,7 @@ func (v *FinalView) findSettlement(ctx context.Context, signed *SignedEnvelope) 
 		case isPermanentRefusal(result.Err):
 			return v.confirmCancellation(ctx, signed, result.Err)
 		}
-		missing := fmt.Errorf("block %d shows %q, and the gateway does not", v.BlockNumber(), reason)
+		missing := fmt.Errorf("block %d gives the refusal \"%w\", and the gateway does not", v.BlockNumber(), reason)
 		if err := v.client.waitAfterMissingAnswer(ctx, failureCount, missing); err != nil {
 			return nil, err
 		}

@@ -27,7 +27,7 @@ None of the exemptions applies to faults of the log with one lost producer.
 | The running producer does not hold the greatest height. | If it is cut off, its inputs are the same whether its peers sealed one block or a thousand before they stopped. If it has only heard of the height, it lacks the state, and any block that it puts above is on a chain that cannot be extended to the final one. | `TestKnownIssueProducerLacksTheGreatestHeight` |
 | It has left that height for a shorter chain, and a link to a peer is faulty, or still delivers what a fault delayed, or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight`, `TestKnownIssueGreatestHeightIsStillInTransit` |
 | It follows a chain with under two solo seals, a new height takes the second, and it has such a link, or it hears only one peer and they are not both voters. | The producer that it does not hear may hold preconfirmed batches, which a second solo seal voids by parent rule 2. A solo leader that took the height from it would void the same batches, up to an interval sooner than it must. | `TestKnownIssueFollowerWithoutAQuorumWaitsForTheSecondSoloSeal` |
-| No view takes a published block, because its producer follows another chain or has stopped. | Usually that is a deadline seal on a prefix of entries that are still arriving or being executed. A view that took it would report voids that promise 3 forbids. Otherwise the block was replaced in the milliseconds before a view had it (seed 53700, after 15 ms). Avoiding that would make the deadline depend on the gateway's loop, and was not tried. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
+| No view takes a published block, because its producer follows another chain or has stopped. | Usually that is a deadline seal on a prefix of entries that are still arriving or being executed. A view that took it would report voids that promise 3 forbids. Otherwise the block was replaced in the milliseconds before a view had it (seed 53700, after 15 ms). Avoiding that would make the deadline depend on the gateway's loop, and was not tried. The block itself is served on time. | `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
 
 One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block costs every node CPU time, so some
 distance always takes over 1.5 s, and a longer burst would use up the notice of a key change. `TestKnownIssueAbandonedChainIsTooFarAhead` shows it.
@@ -98,3 +98,20 @@ can fall between any test of freshness and the write to the socket. Only a round
 `TestLateStatusesDoNotPostponeTheDeadline` meets the withdrawn block by chance: a late batch replaces the survivor's block before a view has it. With its link of 600 ms, 1 or 2 of 40 seeds did so,
 both before and after the leader began to store its certificates, which moved the case onto one of the test's ten seeds. That one run was made an expected failure, and was repeated with the exemption. The other 29 had none.
 A first change exempted all 30, which a reviewing model refused. The leader's confirmations of sequenced payments then moved the case off that seed again, so no run has the exemption now.
+
+## The survivor behind a slow link
+
+The case came back on seed 3 of that test, the third time that an unrelated change had moved it onto one of its seeds.
+
+**Wrong guess.** It looked like a race between the survivor's block and the gateways' next probe, to be fixed by keeping that block as the head for a probe period. The trace showed that no other gateway could have taken it:
+the views had 13 committed payments from the log, and the block had 11. Only the embedded view had been winning that race, by showing a block that voids preconfirmations.
+
+**Cause.** The survivor knew the committed position, and the log held the two batches. But the stopped leader's statuses were still arriving, so it took itself for a follower of a live leader, which does not read the log.
+
+**Fix.** A follower reads the log and the gateways in the last 150 ms before its deadline, whomever it hears. It then seals on all that the views have, and the late copies replace nothing. A healthy cluster never comes that near the deadline.
+
+| Leader stopped 5 to 240 ms before a seal, link of 600 ms, 72 runs | Before | After |
+| --- | --- | --- |
+| Runs in which the views stood still for over 1.5 s | 5 | 0, also with the log down |
+
+The expected failure of this case is now `TestSurvivorBehindASlowLinkSealsOnAllEntriesThatTheViewsHave`, with the same six runs and two more. The exemption stays, for entries that cannot be fetched or executed in 150 ms, and for one that reached only the slow link.

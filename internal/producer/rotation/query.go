@@ -60,13 +60,17 @@ func (m *Machine) GetLeader(now monotime.Time) (leader, nextHop uint8) {
 
 // NeedsLog reports whether the producer has lost touch with the quorum, so that the log may know more than it does.
 // A peer that does not hear this producer relays nothing to it, and answers no fetch.
+//
+// A follower also needs it shortly before its deadline. A slow link may still be delivering the entries of a leader
+// that has stopped, and no view would take a seal that lacks them.
 func (m *Machine) NeedsLog(now monotime.Time) bool {
 	if m.Role() != RoleFollower {
 		return !m.hasRecentQuorumAck(now)
 	}
 	_, source := m.election.FindStreamSource(now)
 	isLeaderSilent := now-m.election.GetLeaderSeenTime() > m.timeouts.PeerAckTimeout
-	return isLeaderSilent || (source != nil && !source.Status.HearsReceiver)
+	isDeadlineNear := m.watchdog.GetDeadline()-now < m.timeouts.DeadlineFetchLead
+	return isLeaderSilent || isDeadlineNear || (source != nil && !source.Status.HearsReceiver)
 }
 
 // IsConnectedToQuorum reports whether statuses pass in both directions to enough peers for a quorum.

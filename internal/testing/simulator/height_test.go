@@ -96,33 +96,25 @@ func TestKnownIssueAbandonedChainIsTooFarAhead(t *testing.T) {
 	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(4*time.Second, noNewHeight) })
 }
 
-// The survivor seals at its deadline while a slow link still delivers the stopped leader's batches, which then replace that block.
-func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
+// A slow link still delivers the stopped leader's batches at the survivor's deadline. They would replace its block, so
+// it must have fetched them from the log, or with the log down from a gateway.
+func TestSurvivorBehindASlowLinkSealsOnAllEntriesThatTheViewsHave(t *testing.T) {
 	t.Parallel()
-	runScenario := func(seed uint64, isExempt bool) error {
+	for seed := range uint64(8) {
 		s := newScenario(t, seed, func(parameters *settings) {
-			parameters.allowsVoids, parameters.allowsWithdrawnBlocks, parameters.turnLength, parameters.paymentPeriod = true, isExempt, 1000, millisecond
+			parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, millisecond
 		})
 		leader, survivor, third := s.listByRole()
+		if isLogDown := seed >= 6; isLogDown {
+			s.applyToEach(s.brokers, (*node).stop)
+		}
 		peers := leader.toSet() | third.toSet()
 		s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: peers, isTwoWay: true, delay: 600 * millisecond})
 		s.advance(3 * time.Second)
 		s.advanceToSeal(-20 * millisecond)
 		s.applyToEach(peers, (*node).stop)
-		return s.findViolation(3*time.Second, "no view has had a new block")
+		s.advance(3 * time.Second)
 	}
-	// With some seeds a view takes the block in the millisecond before the next batch arrives.
-	knownbug.ExpectFailure(t, "promise-11", func() (violation error) {
-		for seed := range uint64(6) {
-			if violation == nil {
-				violation = runScenario(seed, false)
-			}
-			if err := runScenario(seed, true); err != nil {
-				t.Errorf("seed %d: the exemption does not cover the case: %v", seed, err)
-			}
-		}
-		return violation
-	})
 }
 
 // One commit takes 100 ms or more, so the leader must not wait for that of each repeated height.

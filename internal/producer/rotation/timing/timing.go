@@ -68,6 +68,8 @@ type Timeouts struct {
 	CopyTimeout time.Duration
 	// LogCopyTimeout is the same for the log, whose first entries take a round trip to find and another to fetch.
 	LogCopyTimeout time.Duration
+	// DeadlineFetchLead is how long before its seal deadline a follower reads the log, although it hears a leader.
+	DeadlineFetchLead time.Duration
 }
 
 // New returns the timeouts for the chain's interval.
@@ -106,8 +108,9 @@ func New(genesis *chain.Genesis) *Timeouts {
 		NewChainListenDuration: scale(10_000),
 		MaxFirstSealDelay:      scale(1400),
 
-		CopyTimeout:    scale(300),
-		LogCopyTimeout: scale(600),
+		CopyTimeout:       scale(300),
+		LogCopyTimeout:    scale(600),
+		DeadlineFetchLead: scale(150),
 	}
 }
 

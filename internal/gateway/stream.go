@@ -21,6 +21,9 @@ const (
 	fetchTimeout = 30 * time.Millisecond
 	// logPenalty is how long the gateway follows a producer after the brokers lacked an entry that the producer had.
 	logPenalty = time.Second
+	// brokerPenalty is how long it avoids a broker that was behind. Without a return, the gateways would gather at the
+	// broker that happened to be first, and make it the slowest.
+	brokerPenalty = 30 * time.Second
 )
 
 // stream chooses the node whose entries the gateway follows, and fills the gaps that it leaves.
@@ -38,9 +41,10 @@ type stream struct {
 	source wire.NodeID
 	// newestPushed is the entry of highest rank that source has pushed, connected or not.
 	newestPushed chain.Position
-	// brokerOffset rotates the choice of broker.
-	brokerOffset  int
-	avoidLogUntil monotime.Time
+	// brokerOffset rotates the choice of broker, until brokerOffsetUntil.
+	brokerOffset      int
+	brokerOffsetUntil monotime.Time
+	avoidLogUntil     monotime.Time
 	// lastConnected is the hash of the received entry that joined the tree last. A gap in the stream starts after it.
 	lastConnected common.Hash
 
@@ -73,6 +77,9 @@ func (s *stream) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool
 }
 
 func (s *stream) selectSource(now monotime.Time) {
+	if now >= s.brokerOffsetUntil {
+		s.brokerOffset = 0
+	}
 	source := s.source
 	if s.id.Role == wire.RoleProducer {
 		source = s.id
@@ -182,6 +189,7 @@ func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result 
 			return
 		}
 		// Another node had entries that the source did not deliver, so the source is behind.
+		s.brokerOffsetUntil = now + s.genesis.Scale(brokerPenalty)
 		if from.Node.Role == wire.RoleBroker {
 			s.brokerOffset = int(from.Node.Index) + len(s.upstream.brokers) - int(s.id.Index)%len(s.upstream.brokers)
 		} else {

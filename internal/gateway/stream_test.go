@@ -72,3 +72,24 @@ func TestStreamLeavesABrokerOnlyForEntriesBeyondItsNewest(t *testing.T) {
 		require.Equal(t, expectsChange, s.avoidLogUntil != 0, "the broker pushed batch %d", pushedIndex)
 	}
 }
+
+func TestStreamReturnsToItsOwnBroker(t *testing.T) {
+	u, _, _ := newTestUpstream()
+	s := &stream{localNode: u.localNode, upstream: u}
+	selectSourceAt := func(now monotime.Time) wire.NodeID {
+		u.viewLeader.isPreconfirming = true
+		for index := range u.brokers {
+			for run := range time.Duration(brokerClosingRunLength) {
+				u.brokers[index].breaker.Observe(now, now-brokerClosingRunLength+run)
+			}
+		}
+		s.selectSource(now)
+		return s.source
+	}
+	own := selectSourceAt(monotime.Origin)
+	other := wire.Broker(uint8(own.Index+2) % uint8(len(u.brokers)))
+	entries := chainfixture.NewNetwork(1).NewBranch().Entries[1:]
+	s.handleFetchResult(monotime.Origin, getClientAddress(other), &wire.FetchResult{Entries: entries})
+	require.Equal(t, other, selectSourceAt(monotime.Origin+brokerPenalty-time.Millisecond))
+	require.Equal(t, own, selectSourceAt(monotime.Origin+brokerPenalty))
+}

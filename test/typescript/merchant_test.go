@@ -69,6 +69,15 @@ func TestMerchantProvesPaymentsAcrossAFailover(t *testing.T) {
 	cluster := devnettest.Start(t, devnettest.Options{WalletCount: 10, BrokerCount: 3, GatewayCount: 3})
 	cluster.WaitUntilPreconfirming()
 
+	t.Run("payment types", func(t *testing.T) {
+		const script = `import { usePaymentTypes } from "./build/test/paymenttypes.js";
+			console.log(await usePaymentTypes(...process.argv.slice(1)));`
+		genesis, err := json.Marshal(cluster.ReadGenesis())
+		require.NoError(t, err)
+		url := cluster.ListRPCURLs("gateway")[2]
+		output := runInPackage(t, "node", "--input-type=module", "--eval", script, url, string(genesis))
+		assert.Equal(t, "used every payment type", output)
+	})
 	t.Run("Node", func(t *testing.T) {
 		const script = `import { runMerchant } from "./build/test/merchant.js"; console.log(await runMerchant(process.argv[1]));`
 		assert.Regexp(t, expectedSummary, runInPackage(t, "node", "--input-type=module", "--eval", script, startControlServer(t, cluster, 0, bundleDirectory)))

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -44,6 +45,7 @@ type api struct {
 	logQueries             *lookupguard.Queue
 	logIndexes             *logIndexCache
 	gasUsed                *gasUsedReader
+	largestBlock           atomic.Pointer[largestBlock]
 	heads                  *headFeed
 	proofs                 proof.Cache
 	preconfirmationLatency prometheus.Histogram

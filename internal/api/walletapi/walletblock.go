@@ -61,22 +61,40 @@ func (a *api) mayScanOversizedBlock(call *jsonrpc.Call) bool {
 		maxBytes = maxWebSocketMessageBytes
 	}
 	view := a.getHeldView()
-	latest := getLatestSeal(view, call.IsProvisional()).Block
-	for age := range min(latest, scannedBlockCount) {
-		seal := getHeldSeal(view, latest-age)
-		if seal != nil && estimateFullBlockBytes(seal) > maxBytes {
-			return true
+	latest := getLatestSeal(view, call.IsProvisional())
+	largest := a.largestBlock.Load()
+	if largest == nil || largest.latest != latest {
+		largest = &largestBlock{latest: latest}
+		for age := range min(latest.Block, scannedBlockCount) {
+			if seal := getHeldSeal(view, latest.Block-age); seal != nil {
+				largest.byteCount = max(largest.byteCount, estimateFullBlockBytes(seal, view.GetEntries(seal.Block)))
+			}
 		}
+		a.largestBlock.Store(largest)
 	}
-	return false
+	return largest.byteCount > maxBytes
 }
 
-// estimateFullBlockBytes returns an upper bound of the JSON of a block with its transactions.
-func estimateFullBlockBytes(seal *chain.Entry) uint64 {
-	const maxPlainTransactionBytes = 900
+// largestBlock is the greatest estimateFullBlockBytes of the scannedBlockCount blocks up to the seal latest.
+type largestBlock struct {
+	latest    *chain.Entry
+	byteCount uint64
+}
+
+// estimateFullBlockBytes returns an upper bound of the JSON of a block with its transactions. The gas bounds that of
+// plain transfers. An envelope's signatures cost no gas, so its bound needs entries, which may be empty.
+func estimateFullBlockBytes(seal *chain.Entry, entries []*chain.Entry) uint64 {
+	const maxPlainTransactionBytes, maxJSONBytesPerEntryByte = 900, 6
+	var entryBytes uint64
+	for _, entry := range entries {
+		if entry.Kind == chain.KindBatch && entry.ProtocolVersion >= chain.ProtocolVersion2 {
+			entryBytes += uint64(len(entry.Encoded))
+		}
+	}
 	paymentCount, gasUsed := uint64(seal.Count), seal.Seal().Header.GasUsed
 	dataGas := gasUsed - min(gasUsed, paymentCount*params.TxGas)
-	return headerBytes + paymentCount*maxPlainTransactionBytes + dataGas/minGasPerJSONByte
+	plainBytes := paymentCount*maxPlainTransactionBytes + dataGas/minGasPerJSONByte
+	return headerBytes + max(plainBytes, entryBytes*maxJSONBytesPerEntryByte)
 }
 
 // waitForSeal is findPayment that returns once the payment is sealed or never will be.

@@ -119,6 +119,11 @@ function checkValue(genesis: Genesis, earlier: readonly Change[], change: Change
   if (range && (BigInt(value) < range[0] || BigInt(value) > range[1])) {
     throw new Error(`${setting} is ${value}, which is out of range`);
   }
+  const hasMinimumBalance = genesis.minimumBalance !== undefined ||
+    earlier.some((other) => other.setting === "minimumBalance" && other.height <= change.height);
+  if (setting === "baseFee" && BigInt(value) === 0n && !hasMinimumBalance) {
+    throw new Error(`baseFee is 0, which needs a minimum balance, and block ${change.height} has none`);
+  }
 }
 
 function checkChange(genesis: Genesis, earlier: readonly Change[], change: Change): void {

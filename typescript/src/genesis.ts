@@ -25,6 +25,8 @@ export interface Genesis {
   readonly hash: Hash;
   /** The keys that the chain starts with. */
   readonly initialKeys: SigningKeys;
+  /** The minimum balance that the chain starts with, if it has one. A base fee of 0 needs one. */
+  readonly minimumBalance?: bigint | undefined;
 }
 
 export const decodeInteger: Decoder<number> = (value, field) =>
@@ -115,5 +117,6 @@ export function parseGenesis(contents: string | object): Genesis {
   if (!producerCounts.includes(file.producerKeys.length)) {
     failDecoding(file.producerKeys.length, "genesis.producerKeys.length", producerCounts.join(" or "));
   }
-  return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys: { producers: file.producerKeys, brokers: file.brokerKeys } };
+  const initialKeys = { producers: file.producerKeys, brokers: file.brokerKeys };
+  return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys, minimumBalance: file.minimumBalance };
 }

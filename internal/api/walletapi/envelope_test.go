@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -130,4 +131,24 @@ func FuzzParseEnvelopeArguments(f *testing.F) {
 			require.True(t, gjson.ValidBytes(append(appendEnvelopeFields([]byte("{"), &parsed.content), '}')))
 		}
 	})
+}
+
+// Signatures cost no gas, so the header of a block of envelopes does not bound its JSON.
+func TestPendingReceiptAfterALargeBlockOfEnvelopes(t *testing.T) {
+	const envelopeBytes = 60 << 10
+	node := startVersion2Node(t)
+	for index := range maxHTTPResponseBytes/(2*envelopeBytes) + 1 {
+		raw := append([]byte{0x76, byte(index)}, make([]byte, envelopeBytes)...)
+		node.branch.AddPayments(&chain.Payment{
+			Raw: raw, Hash: chain.ComputeKeccak(raw), Sender: sender, Effects: &effects.Effects{Sender: sender, FeePayer: sender},
+		})
+	}
+	node.branch.Seal()
+	hash := node.addPayment().Hash
+	node.publish()
+
+	overHTTP, err := rpc.Dial("http://" + node.address)
+	require.NoError(t, err)
+	defer overHTTP.Close()
+	requireError(t, overHTTP.Call(nil, "eth_getTransactionReceipt", hash), jsonrpc.CodeOutcomeUnknown, "not final yet")
 }

@@ -23,7 +23,9 @@ const (
 	peakSamplePeriod = 500 * time.Millisecond
 	// peakRateDecay multiplies the peak rate at each measurement, which halves it in about 7 s.
 	peakRateDecay = 0.998
-	// limitDuration is how long the window stays in force after the last payment that it refused.
+	// minPeakRateShare bounds the rate of the window from below. After a stall, the measured one is near 0.
+	minPeakRateShare = 0.75
+	// limitDuration is how long the window stays in force after it last lacked room.
 	limitDuration = 500 * time.Millisecond
 	// extraWindowCount is added to every gateway's window, which makes the gateways' shares converge.
 	extraWindowCount = 16
@@ -136,6 +138,7 @@ func (w *admissionWindow) resizeWindow(now monotime.Time) {
 	w.passed[rateAnswerCount].count = w.passedCount
 	rate := float64(w.passedCount-w.passed[0].count) / max(now-w.passed[0].at, targetQueueTime).Seconds()
 	w.peakRate = max(w.peakRate*peakRateDecay, rate)
+	rate = max(rate, minPeakRateShare*w.peakRate)
 	w.windowCount = extraWindowCount + uint64(rate*(targetQueueTime+w.transitTime+routeProbePeriod).Seconds())
 }
 
@@ -180,7 +183,7 @@ func (w *admissionWindow) isSurging() bool { return w.surgeCount >= surgeRoundCo
 
 func (w *admissionWindow) isLimiting(now monotime.Time) bool { return now < w.limitedUntil }
 
-// tryAdmit reports whether the window has room for one more payment. A refusal keeps the window in force.
+// tryAdmit reports whether the window has room for one more payment. A lack of room keeps the window in force.
 func (w *admissionWindow) tryAdmit(now monotime.Time) bool {
 	if !w.isLimiting(now) || w.sentCount+w.unsentCount-w.passedCount < w.windowCount {
 		return true

@@ -191,3 +191,21 @@ func TestStandingBacklogIsLimitedWhileAnUnusedRouteAnswersPromptly(t *testing.T)
 	}
 	require.True(t, window.isLimiting(monotime.Origin+roundCount*routeProbePeriod))
 }
+
+func TestStallDoesNotCloseTheWindow(t *testing.T) {
+	const paymentsPerRound, stallRound, stallRoundCount = 1000, 50, 15
+	var window admissionWindow
+	var flow routeFlow
+	var steadyCount uint64
+	window.restart(monotime.Origin, 0)
+	for round := uint64(1); round < stallRound+stallRoundCount; round++ {
+		now := monotime.Origin + time.Duration(round)*routeProbePeriod
+		window.startRound(now, round, &flow)
+		if round < stallRound {
+			window.addSent(&flow, paymentsPerRound)
+			steadyCount = window.windowCount
+		}
+		window.observeAnswer(now, round, &flow, 0)
+	}
+	require.Greater(t, window.windowCount, steadyCount*2/3)
+}

@@ -108,7 +108,7 @@ func New(options Options) *Machine {
 		tracker:   m.tracker,
 		routes:    newRouteTable(options.Genesis.Members(), options.Verifiers),
 	}
-	m.admission = &admissionControl{localNode: node, upstream: m.upstream, routes: &m.router.routes}
+	m.admission = &admissionControl{localNode: node, upstream: m.upstream, tracker: m.tracker, routes: &m.router.routes}
 	return m
 }
 
@@ -167,6 +167,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	update := m.advance(now, nil)
 	m.upstream.applyProofs(now)
+	m.admission.releaseHeld(now)
 	m.tracker.step(now)
 	m.router.probeRoutes(now)
 	m.router.sendQueued(now)

@@ -65,21 +65,116 @@ func newGroup(responseIndex int, nonces ...uint64) (group []*chainview.Submissio
 	return group
 }
 
+// limitedGateway has a leader, and an admission window of limitedWindowCount that is in force.
+type limitedGateway struct {
+	*Machine
+	now       monotime.Time
+	nextNonce uint64
+}
+
+const limitedWindowCount = 8
+
+func newLimitedGateway() *limitedGateway {
+	g := &limitedGateway{Machine: newProbedMachine([3]bool{}), now: monotime.Origin}
+	routes := g.admission.routes
+	routes.extendProbing(g.now, time.Minute)
+	routes.startRound(g.now)
+	routes.observeAnswer(g.now, &wire.RouteProbe{Checker: wire.Producer(0), Round: routes.round})
+	routes.window.windowCount, routes.window.limitedUntil = limitedWindowCount, g.now+time.Minute
+	return g
+}
+
+// submit makes count calls for consecutive nonces, and returns the nonces of all calls that have been refused.
+func (g *limitedGateway) submit(t *testing.T, count int) (refused []uint64) {
+	for range count {
+		g.Submit(g.now, newGroup(0, g.nextNonce)...)
+		g.nextNonce++
+	}
+	g.admission.releaseHeld(g.now)
+	for _, completion := range g.TakeCompletions() {
+		require.ErrorIs(t, completion.Error, errOverloaded)
+		refused = append(refused, completion.Submission.Payment.Nonce)
+	}
+	return refused
+}
+
+func (g *limitedGateway) advance(duration time.Duration) {
+	for end := g.now + duration; g.now < end; {
+		g.now += stepPeriod
+		g.admission.routes.window.limitedUntil = g.now + limitDuration
+		g.admission.releaseHeld(g.now)
+	}
+}
+
+// pass lets count payments leave the window.
+func (g *limitedGateway) pass(count uint64) {
+	g.admission.routes.window.passedCount += count
+	g.admission.releaseHeld(g.now)
+}
+
+func (g *limitedGateway) listQueuedNonces() (nonces []uint64) {
+	for _, p := range g.tracker.queued {
+		nonces = append(nonces, p.Nonce)
+	}
+	return nonces
+}
+
+func listNonces(first, end uint64) (nonces []uint64) {
+	for nonce := first; nonce < end; nonce++ {
+		nonces = append(nonces, nonce)
+	}
+	return nonces
+}
+
+func TestBacklogIsHeldInOrderAndNotRefused(t *testing.T) {
+	g := newLimitedGateway()
+	require.Empty(t, g.submit(t, 100))
+	require.Equal(t, listNonces(0, limitedWindowCount), g.listQueuedNonces())
+
+	g.advance(maxHoldTime - stepPeriod)
+	g.admission.routes.window.passedCount = 5
+	require.Empty(t, g.submit(t, 1))
+	require.Equal(t, listNonces(0, limitedWindowCount+5), g.listQueuedNonces(), "the new payment overtakes none")
+
+	for g.tracker.heldCount > 0 {
+		g.pass(1)
+	}
+	require.Equal(t, listNonces(0, 101), g.listQueuedNonces())
+}
+
+func TestLastingOverloadRefusesSuffixesInPhases(t *testing.T) {
+	const keptCount = limitedWindowCount / sheddingHoldDivisor
+	g := newLimitedGateway()
+	g.submit(t, 20)
+	g.advance(maxHoldTime)
+	require.Equal(t, listNonces(limitedWindowCount+keptCount, 20), g.submit(t, 0))
+
+	g.advance(successorWindow)
+	g.nextNonce = 100
+	g.pass(keptCount - 1)
+	require.Equal(t, []uint64{100}, g.submit(t, 1), "one payment is still held")
+
+	g.pass(1)
+	g.nextNonce = 200
+	require.Equal(t, listNonces(200+keptCount, 210), g.submit(t, 10))
+
+	g.pass(keptCount)
+	g.advance(limitDuration)
+	require.Empty(t, g.submit(t, 20), "the shedding has ended")
+}
+
 func TestPaymentsOfOneResponseAreAdmittedOrRefusedTogether(t *testing.T) {
-	machine, now := newProbedMachine([3]bool{}), monotime.Origin
-	routes := machine.admission.routes
-	routes.extendProbing(now, time.Second)
-	routes.startRound(now)
-	routes.observeAnswer(now, &wire.RouteProbe{Checker: wire.Producer(0), Round: routes.round})
-	routes.window.windowCount, routes.window.limitedUntil = 2, now+limitDuration
+	g := newLimitedGateway()
+	g.submit(t, limitedWindowCount)
+	g.admission.sheddingUntil = g.now + limitDuration
 
-	admitted, refused := newGroup(0, 10, 11, 12), newGroup(1, 20, 30)
-	machine.Submit(now, slices.Concat(admitted, refused)...)
-	require.Equal(t, []Completion{{Submission: refused[0], Error: errOverloaded}, {Submission: refused[1], Error: errOverloaded}}, machine.TakeCompletions())
+	admitted, refused := newGroup(0, 10, 11, 12, 13, 14, 15), newGroup(1, 20, 30)
+	g.Submit(g.now, slices.Concat(admitted, refused)...)
+	require.Equal(t, []uint64{20, 30}, g.submit(t, 0))
 
-	routes.window.windowCount = 100
-	machine.Submit(now, newGroup(2, 5, 21)...)
-	require.Empty(t, machine.TakeCompletions(), "nonce 21 continues a refused one, but shares its response")
+	g.pass(limitedWindowCount)
+	g.Submit(g.now, newGroup(2, 50, 21)...)
+	require.Empty(t, g.TakeCompletions(), "nonce 21 continues a refused one, but shares its response")
 }
 
 func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {

@@ -35,8 +35,10 @@ var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this
 type stage uint8
 
 const (
+	// stageHeld is a new payment that waits for room in the admissionWindow.
+	stageHeld stage = iota
 	// stageBuffered is a large payment that waits for room in the largeWindow.
-	stageBuffered stage = iota
+	stageBuffered
 	// stageQueued waits for a producer to send it to.
 	stageQueued
 	// stageSent waits for the payment to appear in the stream, or for a refusal.
@@ -153,7 +155,8 @@ func (p *payment) needsQuorum() bool {
 
 // tracker follows each payment from its call to its outcome.
 //
-//  1. addCall starts a payment at stageQueued, and the router moves it to stageSent. A large one first waits in stageBuffered (large.go).
+//  1. addCall starts a payment at stageQueued, and the router moves it to stageSent. Under overload it first waits in
+//     stageHeld (overload.go), and a large one in stageBuffered (large.go).
 //  2. trackUpdate moves it to stageInChain when the replica applies it, and to stageDisplaced when the replica reverts it.
 //  3. confirmCalls completes each call whose goal is reached, and retire or forgetFinalPayments ends the tracking.
 //  4. A refusal becomes an outcome only once the view confirms it (refusal.go). An accepted payment is sent again (resubmit.go).
@@ -167,8 +170,10 @@ type tracker struct {
 	byHash map[common.Hash]*payment
 	// active holds the payments that have a timer running. A scan that spans steps leaves nil elements in it.
 	active []*payment
-	// queued, refused, lookups and displaced hold the payments of those stages.
-	queued, refused, lookups, displaced []*payment
+	// heldCount is the number of payments of stageHeld.
+	heldCount int
+	// held, queued, refused, lookups and displaced hold the payments of those stages.
+	held, queued, refused, lookups, displaced []*payment
 	// confirming holds the payments of stageInChain that have waiters, and awaitingFinality the others.
 	awaitingFinality, confirming []*payment
 	// released holds the batches after the final block that have payments which retire has stopped tracking.
@@ -189,7 +194,7 @@ type tracker struct {
 
 	scan       timerScan
 	requeuedAt monotime.Time
-	// overloadedUntil is limitDuration after the last refusal of the admission control.
+	// overloadedUntil is limitDuration after the admission control last held or refused a payment.
 	overloadedUntil monotime.Time
 	// isConfirmDue is set when a waiter's goal may have been reached, and isForgetDue when a payment may be final.
 	isConfirmDue, isForgetDue bool
@@ -230,15 +235,15 @@ func (t *tracker) getOutsideBytes(isLarge bool) *int {
 	return &t.outsideBytes
 }
 
-// addCall makes submission wait for p. If p is nil, it starts to track the payment.
-func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.Submission) {
+// addCall makes submission wait for p. If p is nil, it starts to track the payment at stage first.
+func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.Submission, first stage) {
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
 		if submission.DelegatedOrigin != nil {
 			p.knownOrigin = *submission.DelegatedOrigin
 		}
 		p.waiters = p.firstWaiter[:0]
-		t.trackPayment(now, p, stageQueued)
+		t.trackPayment(now, p, first)
 		if p.stage < stageInChain {
 			t.dependencies.add(p)
 		}
@@ -329,6 +334,9 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	if next > stageSent {
 		p.suspicionCount = 0
 	}
+	if p.stage == stageHeld {
+		t.heldCount--
+	}
 	if p.stage == stageBuffered {
 		t.large.removeBuffered(p)
 	}
@@ -341,6 +349,10 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	p.stage, p.changedAt = next, now
 	t.countOutside(p, 1)
 	switch next {
+	case stageHeld:
+		t.heldCount++
+		t.held = append(t.held, p)
+		t.activateTimers(p)
 	case stageBuffered:
 		t.large.addBuffered(p)
 		t.activateTimers(p)

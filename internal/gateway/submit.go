@@ -96,7 +96,7 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 		}
 	case stageRetry:
 		t.retryIfDue(now, p)
-	case stageBuffered, stageQueued, stageLookup, stageDisplaced, stageInChain, stageDone:
+	case stageHeld, stageBuffered, stageQueued, stageLookup, stageDisplaced, stageInChain, stageDone:
 	}
 }
 

@@ -34,14 +34,15 @@ func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
 		}
 		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
-		if p.stage == stageBuffered {
+		if p.stage == stageHeld || p.stage == stageBuffered {
 			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))
 		}
 		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait)
 	})
 }
 
-// getBufferStallTime returns since when p, of stageBuffered, has lacked a leader to be sent to, or a time from now on if it has one.
+// getBufferStallTime returns since when p, of stageHeld or stageBuffered, has lacked a leader to be sent to, or a time
+// from now on if it has one.
 func (t *tracker) getBufferStallTime(now monotime.Time, p *payment) monotime.Time {
 	if _, nextHop := t.upstream.findRoutingLeader(now); nextHop != wire.NoProducer && !p.needsQuorum() {
 		return now
@@ -67,6 +68,8 @@ func (t *tracker) endCalls(now monotime.Time, p *payment, matches func(waiter) b
 			err = chainview.ErrNotConfirmed
 		case p.isForwarded():
 			err = chainview.ErrOutcomeUnknown
+		case p.stage == stageHeld && t.getBufferStallTime(now, p) >= now:
+			err = errOverloaded
 		case p.isLarge && t.getBufferStallTime(now, p) >= now:
 			err = errLargeBacklog
 		default:

@@ -65,7 +65,8 @@ func printBins(name string, bins [][]time.Duration) {
 			continue
 		}
 		slices.Sort(latencies)
-		fmt.Printf(" %d/%d", latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds())
+		median, tail := latencies[len(latencies)/2], latencies[len(latencies)*99/100]
+		fmt.Printf(" %d/%d", median.Milliseconds(), tail.Milliseconds())
 	}
 	fmt.Println()
 }

@@ -56,7 +56,9 @@ func (e *Entry) Runs() iter.Seq[Run] {
 
 func decodeRun(encoded []byte) (origin Origin, count, byteCount uint32) {
 	origin = Origin{
-		Role: encoded[0], Index: binary.BigEndian.Uint16(encoded[1:]), Incarnation: binary.BigEndian.Uint32(encoded[3:]),
+		Role:        encoded[0],
+		Index:       binary.BigEndian.Uint16(encoded[1:]),
+		Incarnation: binary.BigEndian.Uint32(encoded[3:]),
 	}
 	return origin, binary.BigEndian.Uint32(encoded[7:]), binary.BigEndian.Uint32(encoded[11:])
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
-// overloadRatePerCPU is more than a CPU can verify and serve while it also runs the load generator.
-const overloadRatePerCPU = 7000
+// overloadRatePerCPU is about twice what a CPU can verify and serve while it also runs the load generator.
+const overloadRatePerCPU = 18_000
 
 // recoveryTimeout bounds the time from the end of an overload until every new payment is confirmed.
 const recoveryTimeout = 2 * time.Second

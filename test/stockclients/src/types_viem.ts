@@ -113,10 +113,14 @@ await runCases({
 
   async "an asset with its logs"() {
     const [issuer, owner, to] = [takeWallet(), takeWallet(), createAddress()];
-    const streamed: Hex[] = [];
-    createPublicClient({ transport: webSocket(wsUrl) }).watchContractEvent({
+    const streamed: (Hex | Error)[] = [];
+    const subscriber = createPublicClient({ transport: webSocket(wsUrl) });
+    subscriber.watchContractEvent({
       abi, eventName: "Transfer", args: { to }, onLogs: (logs) => streamed.push(...logs.map((log) => log.transactionHash)),
+      onError: (error) => streamed.push(error),
     });
+    const { subscriptions } = await subscriber.transport.getRpcClient();
+    while (subscriptions.size === 0 && streamed.length === 0) await sleep(10);
     const token = await createAsset(issuer, owner.account.address, 1000n);
     const memo = stringToHex("order 7", { size: 32 });
     const { receipt, amount } = await Actions.token.transferSync(owner, { token, to, amount: 300n, memo });

@@ -160,6 +160,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has not completed a scrub of its history for 14 days."
+      - alert: ZanzibarStorageFailing
+        expr: zanzibar_producer_upload_backlog_seconds > 30 or increase(zanzibar_producer_storage_failures_total[1m]) > 3
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The object storage of {{ $labels.instance }} is slow, down or full."
+      - alert: ZanzibarStorageCorrupted
+        expr: increase(zanzibar_producer_storage_corrupt_objects_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt or lost object in the last hour."
+      - alert: ZanzibarDiskFillingUp
+        expr: predict_linear(zanzibar_producer_disk_free_bytes[1h], 86400) < 0 or zanzibar_producer_disk_free_bytes < 2 ^ 30
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has under 1 GiB left, or will be full within a day."
       - alert: ZanzibarCertificateExpiring
         expr: zanzibar_transport_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -317,6 +317,42 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "a has not completed a scrub of its history for 14 days." }
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_upload_backlog_seconds{instance="a"}', values: 5x23 10+5x71 }
+      - { series: 'zanzibar_producer_storage_failures_total{instance="b"}', values: 0x23 1+1x71 }
+      - { series: 'zanzibar_producer_storage_failures_total{instance="c"}', values: 0x23 1x71 }
+    alert_rule_test:
+      - { alertname: ZanzibarStorageFailing, eval_time: 115s }
+      - alertname: ZanzibarStorageFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The object storage of a is slow, down or full." }
+          - exp_labels: { severity: warning, instance: b }
+            exp_annotations: { summary: "The object storage of b is slow, down or full." }
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_storage_corrupt_objects_total{instance="a"}', values: 0x23 1x71 }
+    alert_rule_test:
+      - { alertname: ZanzibarStorageCorrupted, eval_time: 115s }
+      - alertname: ZanzibarStorageCorrupted
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a found a corrupt or lost object in the last hour." }
+  # Of 100 GB, a loses 2 MB a second, and b 1 MB.
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_disk_free_bytes{instance="a"}', values: 100000000000-10000000x95 }
+      - { series: 'zanzibar_producer_disk_free_bytes{instance="b"}', values: 100000000000-5000000x95 }
+    alert_rule_test:
+      - { alertname: ZanzibarDiskFillingUp, eval_time: 115s }
+      - alertname: ZanzibarDiskFillingUp
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The disk of a has under 1 GiB left, or will be full within a day." }
   # The certificate expires 30 days and 2 minutes after the start.
   - interval: 5s
     input_series:

@@ -202,15 +202,26 @@ run_recover_step() {
 }
 
 # fetch_evidence NAME merges a node's evidence into ./evidence. It takes no file that is named after another node, because
-# a gateway must not speak for a broker, and snapshots only from a producer.
+# a gateway must not speak for a broker, and snapshots and backups only from a producer.
 fetch_evidence() {
 	local name names file pattern="^$1\.[0-9a-f]+\.evidence\$"
-	[[ $1 != producer-* ]] || pattern+='|^[0-9]+\.[0-9a-f]+\.snapshot$'
+	[[ $1 != producer-* ]] || pattern+='|^[0-9]+\.[0-9a-f]+\.snapshot$|^backup\.[0-9a-f]+\.evidence$'
 	mkdir -p evidence && names=$(run_on_node "$1" "sudo -u zanzibar ls /var/lib/zanzibar/$1/evidence" </dev/null) || return
 	for name in $(grep -E "$pattern" <<<"$names"); do
 		file=evidence/$name
 		[[ -e $file ]] || { run_on_node "$1" "sudo -u zanzibar cat /var/lib/zanzibar/$1/$file" </dev/null >"$file.tmp" && mv "$file.tmp" "$file"; } || return
 	done
+}
+
+# collect_history collects the object storage, if there is one, through the first producer that can.
+collect_history() {
+	local name
+	grep -qs '^history_url' cluster/nodes/producer-*/node.toml || return 0
+	for name in $(list_nodes producer); do
+		run_recover_step "$name" "collect --history" && fetch_evidence "$name" && return
+	done
+	echo "the object storage is not collected" >&2
+	return 1
 }
 
 # collect_evidence LOST collects every node that it reaches, and then stops and fences the producers and the brokers.
@@ -230,6 +241,7 @@ collect_evidence() {
 				run_recover_step "$name" "fence --lost $lost" && fetch_evidence "$name"
 		} || { echo "$name is not fenced" >&2; status=1; }
 	done
+	collect_history || status=1
 	return $status
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 
@@ -82,14 +83,24 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore --config FILE BACKUP",
+		Use:   "restore --config FILE (BACKUP | --history)",
 		Short: "Fill a stopped producer's empty data directory from a backup",
 		Long: "Fill a stopped producer's empty data directory from the file BACKUP, after checking its chain and\n" +
-			"checksum. The disk gets the recovery flag: the producer catches up from its peers before it votes.",
+			"checksum. The disk gets the recovery flag: the producer catches up from its peers before it votes.\n" +
+			"With --history, use the newest state in the object storage of the configuration instead.",
 		Example: "  zanzibar restore --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
-		Args:    cobra.ExactArgs(1),
+	}
+	isHistory := command.Flags().Bool("history", false, "restore from the producer's history_url")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *isHistory {
+			return cobra.NoArgs(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
 	}
 	return withLoadedProducerConfiguration(command, config.LoadWithoutKeys, func(configuration *config.Node, arguments []string) error {
+		if *isHistory {
+			return restoreFromHistory(command, configuration)
+		}
 		file, err := os.Open(arguments[0])
 		if err != nil {
 			return err
@@ -101,10 +112,24 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if summary.MissingBlockCount > 0 {
+		// A backup leaves out what the object storage holds.
+		if summary.MissingBlockCount > 0 && configuration.HistoryURL == "" {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: the backup has neither the contents nor the index of %d blocks.\n", summary.MissingBlockCount)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", configuration.ID, summary.Height)
 		return nil
 	})
+}
+
+func restoreFromHistory(command *cobra.Command, node *config.Node) error {
+	storage, err := node.OpenHistory()
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	height, err := backup.RestoreFromStorage(command.Context(), storage, node.DataDirectory, node.ID, node.Genesis, logger)
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", node.ID, height)
+	}
+	return err
 }

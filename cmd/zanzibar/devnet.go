@@ -79,6 +79,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.LightGatewayCount, "light-gateways", 0, "run the last `N` of the gateways without a ledger")
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")
+	flags.StringVar(&options.HistoryURL, "history-url", "", "upload the history to the s3:// or file:// `URL`")
 	flags.BoolVar(&isPrivate, "private", false, "serve balances and payments only with a token from \"zanzibar token\"")
 	flags.StringSliceVar((*[]string)(&options.AllowedOrigins), "origin", nil,
 		"web `origin` whose pages may call a private devnet, or * (repeatable)")

@@ -28,11 +28,12 @@ func newDevnetRecoverCommand(directory *string) *cobra.Command {
 	}
 	flags := addPlanFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("lost"))
-	command.RunE = func(*cobra.Command, []string) error { return recoverDevnet(command, *directory, flags) }
+	usesHistory := command.Flags().Bool("history", true, "collect the object storage, if the devnet has one")
+	command.RunE = func(*cobra.Command, []string) error { return recoverDevnet(command, *directory, flags, *usesHistory) }
 	return command
 }
 
-func recoverDevnet(command *cobra.Command, directory string, flags *planFlags) error {
+func recoverDevnet(command *cobra.Command, directory string, flags *planFlags, usesHistory bool) error {
 	ctx := command.Context()
 	manifest, err := devnet.ReadManifest(directory)
 	if err != nil {
@@ -64,6 +65,12 @@ func recoverDevnet(command *cobra.Command, directory string, flags *planFlags) e
 	}
 	if err := recovery.CheckLost(fenced[0].Genesis, lost); err != nil {
 		return err
+	}
+	index := slices.IndexFunc(fenced, func(node *config.Node) bool { return node.HistoryURL != "" })
+	if index >= 0 && usesHistory {
+		if _, err := evidence.CollectHistory(ctx, fenced[index]); err != nil {
+			return fmt.Errorf("%w (--history=false goes on without the object storage)", err)
+		}
 	}
 	if _, err := devnet.ApplyFault(ctx, directory, "stop", "producers,brokers"); err != nil {
 		return err

@@ -26,6 +26,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Continue the chain after a majority of the producers has lost its disks",
 		Long: "Continue the chain after a majority of the producers has lost its disks:\n\n" +
 			"  1. collect   on every node, at once; restart no gateway before this\n" +
+			"               and with --history on one producer, if there is a history_url\n" +
 			"  2. fence     on every producer and broker, stopped\n" +
 			"  3. plan      with all evidence files copied into one directory\n" +
 			"  4. apply     on every producer and broker, stopped; then start them\n\n" +
@@ -75,8 +76,14 @@ func newCollectCommand() *cobra.Command {
 			"gateway also supplies its memory. Directories are merged by copying their files.",
 	}
 	backupPath := command.Flags().String("backup", "", "collect this backup `file` instead of the node")
+	isHistory := command.Flags().Bool("history", false, "collect the object storage of this producer instead of the node")
+	command.MarkFlagsMutuallyExclusive("backup", "history")
 	return withNodeAndEvidence(command, config.LoadWithoutKeys,
 		func(node *config.Node, evidence recovery.Evidence) error {
+			if *isHistory {
+				collection, err := evidence.CollectHistory(command.Context(), node)
+				return printCollection(command, collection, err)
+			}
 			if *backupPath != "" {
 				collection, err := evidence.CollectBackup(command.Context(), node.Genesis, *backupPath)
 				return printCollection(command, collection, err)

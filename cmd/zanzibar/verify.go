@@ -37,7 +37,7 @@ const accountsFileName = "accounts.snapshot"
 type verifyFlags struct {
 	target                    clusterTarget
 	genesisPath, accountsPath string
-	changesPath               string
+	changesPath, historyURL   string
 	lastBlock                 uint64
 	needsOutcome              bool
 	timeout                   time.Duration
@@ -52,7 +52,7 @@ func newVerifyCommand() *cobra.Command {
 			"the genesis and, if it lies beside that, the list of key changes in changes.json.\n" +
 			"With a transaction HASH, fetch its proof, check it, and ask whether it was honored or voided.\n" +
 			"With no argument, replay the chain from the genesis and check its links, the signatures of producers\n" +
-			"and senders, all roots, and the conservation of money.\n\n" +
+			"and senders, all roots, and the conservation of money. --history-url does so without a node.\n\n" +
 			"The exit status is 1 if a check fails.",
 		Example: "  zanzibar verify proof.json --genesis genesis.json\n" +
 			"  zanzibar verify proof.json --outcome\n" +
@@ -63,7 +63,12 @@ func newVerifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if len(arguments) == 0 {
+			switch {
+			case flags.historyURL != "" && len(arguments) > 0:
+				return errors.New("--history-url audits the whole chain, and takes no FILE or HASH")
+			case flags.historyURL != "":
+				return flags.auditHistory(command, genesis)
+			case len(arguments) == 0:
 				return flags.auditChain(command, genesis)
 			}
 			return flags.verifyProof(command, arguments[0])
@@ -82,6 +87,7 @@ func newVerifyCommand() *cobra.Command {
 		&flags.accountsPath, "accounts", "",
 		"`file` of opening balances, for an audit (default: that of producer-0 in --dir)",
 	)
+	command.Flags().StringVar(&flags.historyURL, "history-url", "", "audit the chain in the object storage at `URL`")
 	command.Flags().Uint64Var(
 		&flags.lastBlock, "to-block", 0, "`number` of the last block to audit (default: the newest final block)",
 	)
@@ -248,18 +254,28 @@ func (f *verifyFlags) auditChain(command *cobra.Command, genesis *chain.Genesis)
 		}
 		return *encoded, nil
 	}
-	everyTwoSeconds := rate.Sometimes{Interval: 2 * time.Second}
-	if err := auditor.Run(command.Context(), fetch, f.lastBlock, func(report audit.Report) {
-		everyTwoSeconds.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "checked block %d of %d\n", report.Height, f.lastBlock) })
-	}); err != nil {
+	if err := f.runAudit(command, auditor, fetch); err != nil {
 		return err
 	}
 	report := auditor.GetReport()
 	if view != nil && report.BlockHash != view.BlockHash().Hex() {
 		return fmt.Errorf("the audited block %d has hash %s, but the final block has %s", report.Height, report.BlockHash, view.BlockHash())
 	}
-	fmt.Fprintf(command.OutOrStdout(), "valid: blocks 0 to %d, with %d payments and %d void marks\nlast block: %s\n"+
-		"money: %d accounts hold the total supply of %s\n",
-		report.Height, report.PaymentCount, report.VoidMarkCount, report.BlockHash, report.AccountCount, genesis.TotalSupply.Dec())
+	printAuditReport(command.OutOrStdout(), report, genesis)
 	return nil
+}
+
+func (f *verifyFlags) runAudit(command *cobra.Command, auditor *audit.Auditor, fetch audit.Source) error {
+	everyTwoSeconds := rate.Sometimes{Interval: 2 * time.Second}
+	return auditor.Run(command.Context(), fetch, f.lastBlock, func(report audit.Report) {
+		everyTwoSeconds.Do(func() {
+			fmt.Fprintf(command.ErrOrStderr(), "checked block %d of %d\n", report.Height, f.lastBlock)
+		})
+	})
+}
+
+func printAuditReport(output io.Writer, report audit.Report, genesis *chain.Genesis) {
+	fmt.Fprintf(output, "valid: blocks 0 to %d, with %d payments and %d void marks\nlast block: %s\n"+
+		"money: %d accounts hold the total supply of %s\n", report.Height, report.PaymentCount, report.VoidMarkCount,
+		report.BlockHash, report.AccountCount, genesis.TotalSupply.Dec())
 }

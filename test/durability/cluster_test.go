@@ -49,14 +49,14 @@ var (
 type cluster struct {
 	*devnettest.Devnet
 	t *testing.T
-	// retentionBlocks is that of all producers, or 0.
+	// retentionBlocks is the age from which a payment may be pruned, or 0.
 	retentionBlocks uint64
 	connections     map[string]*rpc.Client
 	httpClient      *http.Client
 }
 
-// startCluster needs a mount namespace of its own.
-func startCluster(t *testing.T, retentionBlocks uint64) *cluster {
+// startCluster needs a mount namespace of its own. arguments are added to those of "devnet up".
+func startCluster(t *testing.T, retentionBlocks uint64, arguments ...string) *cluster {
 	root := t.TempDir()
 	directory, topologyPath := filepath.Join(root, "devnet"), filepath.Join(root, "topology.toml")
 	topology := fmt.Sprintf("[genesis]\nchain_id = 7702\nblock_interval_milliseconds = %d\n", blockInterval.Milliseconds())
@@ -77,7 +77,7 @@ func startCluster(t *testing.T, retentionBlocks uint64) *cluster {
 	}
 
 	c := &cluster{
-		Devnet: devnettest.Start(t, devnettest.Options{Directory: directory, WalletCount: walletCount, BrokerCount: len(brokers), GatewayCount: len(gateways), HasLinkFaults: true}),
+		Devnet: devnettest.Start(t, devnettest.Options{Directory: directory, WalletCount: walletCount, BrokerCount: len(brokers), GatewayCount: len(gateways), HasLinkFaults: true, Arguments: arguments}),
 		t:      t, retentionBlocks: retentionBlocks, connections: map[string]*rpc.Client{},
 		httpClient: &http.Client{Timeout: callTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: walletCount}},
 	}

@@ -46,6 +46,8 @@ type scenario struct {
 	lostPayments []receipt
 	// checkedCount is the number of receipts that have been checked after a step.
 	checkedCount int
+	// recoverArguments are added to those of the recovery from a backup.
+	recoverArguments []string
 }
 
 func TestFinalPaymentsSurviveMixedStorageFaults(t *testing.T) {
@@ -58,18 +60,20 @@ func TestFinalPaymentsSurviveMixedStorageFaults(t *testing.T) {
 		t.Run(fmt.Sprintf("retention=%d", retentionBlocks), func(t *testing.T) {
 			t.Parallel()
 			s := &scenario{load: newLoad(startCluster(t, retentionBlocks), seed), random: rand.New(rand.NewPCG(seed, 0))}
-			s.run()
+			s.run([]step{
+				{"full disks", s.fillAllDisks}, {"replacements", s.replaceAllProducers}, {"restore", s.restoreOneProducer},
+				{"all producers lost", s.restartChain},
+			})
 		})
 	}
 }
 
-func (s *scenario) run() {
-	steps := []struct {
-		name  string
-		apply func()
-	}{
-		{"full disks", s.fillAllDisks}, {"replacements", s.replaceAllProducers}, {"restore", s.restoreOneProducer}, {"all producers lost", s.restartChain},
-	}
+type step struct {
+	name  string
+	apply func()
+}
+
+func (s *scenario) run(steps []step) {
 	s.random.Shuffle(len(steps), func(left, right int) { steps[left], steps[right] = steps[right], steps[left] })
 	s.start()
 	for _, step := range steps {
@@ -241,8 +245,10 @@ func (s *scenario) restartChain() {
 	}
 	// The gateways' disks hold later blocks without a certificate, which this run gives up.
 	lost := "producer-0,producer-1,producer-2"
-	s.runCommand("devnet", "recover", "--dir", s.Directory, "--lost", lost, "--changes", publishedPath,
-		"--accept-loss-after", fmt.Sprint(height))
+	s.runCommand(append([]string{
+		"devnet", "recover", "--dir", s.Directory, "--lost", lost, "--changes", publishedPath,
+		"--accept-loss-after", fmt.Sprint(height),
+	}, s.recoverArguments...)...)
 	s.Fault("start", "gateways")
 	s.waitUntilHealthy()
 	require.Equal(s.t, publishedChanges, s.listChanges())

@@ -46,7 +46,8 @@ type File struct {
 	AllowedVerifiers []string `toml:"allowed_verifiers,omitempty"`
 	TrustedProxies   []string `toml:"trusted_proxies,omitempty"`
 
-	WasNeverRestored bool `toml:"was_never_restored,omitempty"`
+	HistoryURL       string `toml:"history_url,omitempty"`
+	WasNeverRestored bool   `toml:"was_never_restored,omitempty"`
 
 	RetentionBlocks uint64 `toml:"retention_blocks,omitempty"`
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
@@ -122,6 +123,7 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"allowed_gateways", f.AllowedGateways != nil, !isGateway, optional},
 		{"trusted_proxies", f.TrustedProxies != nil, role.ServesWallets(), optional},
 		{"retention_blocks", f.RetentionBlocks != 0, isProducer, optional},
+		{"history_url", f.HistoryURL != "", isProducer, optional},
 		{"was_never_restored", f.WasNeverRestored, isProducer, optional},
 		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
@@ -148,6 +150,9 @@ func (f *File) validatePresence(role wire.Role) error {
 }
 
 func (f *File) validateAddresses(wire.Role) error {
+	if err := CheckHistoryURL(f.HistoryURL); err != nil {
+		return err
+	}
 	for _, field := range [][2]string{
 		{"cluster_listen", f.ClusterListen}, {"rpc_listen", f.RPCListen},
 		{"metrics_listen", f.MetricsListen}, {"admin_listen", f.AdminListen},

@@ -63,6 +63,8 @@ type Node struct {
 
 	// RetentionBlocks is the number of final blocks that a producer keeps, or 0 for all.
 	RetentionBlocks uint64
+	// HistoryURL names the object storage of a producer, or is empty.
+	HistoryURL string
 	// WasNeverRestored is described at archive.Options.
 	WasNeverRestored bool
 	// RetentionBytes is the size of a broker's window of entries.
@@ -160,6 +162,7 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		Verifiers: parseEndpoints(file.Verifiers), Replicas: parseEndpoints(file.Replicas),
 		AllowedVerifiers: file.AllowedVerifiers, PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
 		WasNeverRestored:  file.WasNeverRestored,
+		HistoryURL:        file.HistoryURL,
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,

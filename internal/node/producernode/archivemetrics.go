@@ -1,6 +1,8 @@
 package producernode
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zamora-pay/zanzibar/internal/storage/archive"
@@ -18,5 +20,27 @@ func registerScrubMetrics(registerer prometheus.Registerer, store *archive.Store
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "zanzibar_producer_under_replicated_blocks", Help: "Retained blocks of which no majority of the producers has shown a good copy.",
 		}, func() float64 { return float64(store.GetScrubStatus().UnderReplicatedBlockCount) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "zanzibar_producer_lookup_pages", Help: "Local index pages that the lookup of an unknown hash reads.",
+		}, func() float64 { return float64(store.CountLookupPages()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "zanzibar_producer_disk_free_bytes", Help: "Free space on the file system of the archive.",
+		}, func() float64 {
+			freeBytes, err := store.GetFreeBytes()
+			if err != nil {
+				return math.NaN()
+			}
+			return float64(freeBytes)
+		}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "zanzibar_producer_upload_backlog_seconds",
+			Help: "Chain time of the stored blocks that are not known to be in the object storage.",
+		}, func() float64 { return store.GetStorageStatus().Backlog.Seconds() }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "zanzibar_producer_storage_failures_total", Help: "Requests to the object storage that failed.",
+		}, func() float64 { return float64(store.GetStorageStatus().FailureCount) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "zanzibar_producer_storage_corrupt_objects_total", Help: "Reads of an object that was corrupt or lost.",
+		}, func() float64 { return float64(store.GetStorageStatus().CorruptObjectCount) }),
 	)
 }

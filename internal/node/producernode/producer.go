@@ -28,6 +28,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/storage/notefile"
@@ -161,10 +162,16 @@ func (s *sealer) restore() error {
 	if err := s.Keys.Final.GetSchedule().CheckProtocolSupport(); err != nil {
 		return err
 	}
+	var storage *coldstore.Store
+	if s.HistoryURL != "" {
+		if storage, err = s.OpenHistory(); err != nil {
+			return err
+		}
+	}
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
 		RetentionBlocks: s.RetentionBlocks, Logger: s.Logger, Remote: s.remote, NeedsSnapshot: s.NeedsSnapshot,
-		WasNeverRestored: s.WasNeverRestored, EntriesDirectory: directory.EntriesPath(),
+		WasNeverRestored: s.WasNeverRestored, EntriesDirectory: directory.EntriesPath(), Storage: storage,
 		Signer: s.NewSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.Keys.Final,
 	})
 	if err != nil {

@@ -83,7 +83,9 @@ func (s *Store) FindLocalCertificates(slot chain.Slot, hash common.Hash) (*chain
 // so it also asks the peers.
 func (s *Store) FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
 	s.WaitForStoredHeight(ctx, slot.Block)
-	local, err := s.FindLocalCertificates(slot, hash)
+	local, err := archiveapi.LookUpInTiers(s, func(local archiveapi.Lookups) (*chain.BlockCertificates, error) {
+		return local.FindLocalCertificates(slot, hash)
+	})
 	if !local.IsEmpty() {
 		return *local, nil
 	} else if s.options.Remote == nil {

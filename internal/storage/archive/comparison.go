@@ -69,7 +69,14 @@ func (s *Store) judgeBlock(block archiveapi.BlockID) archiveapi.Verdict {
 }
 
 func (s *Store) judgeIndexedBlock(block archiveapi.BlockID) archiveapi.Verdict {
-	switch slots, _, coverage, err := s.lookUpIndexes(history.GetBlockKey(block.Hash)); {
+	key := history.GetBlockKey(block.Hash)
+	slots, _, coverage, err := s.lookUpIndexes(key)
+	if s.cold != nil && err == nil && !coverage.Covers(block.Number, block.Number) {
+		var answer indexAnswer
+		answer, err = coldReader{s.cold}.lookUp(key, chain.Slot{Block: block.Number}, block.Number, 1)
+		slots, coverage = answer.slots, coldReader{s.cold}.omitUnverifiable(answer.coverage)
+	}
+	switch {
 	case err != nil || !coverage.Covers(block.Number, block.Number):
 		return archiveapi.VerdictUnknown
 	case slices.Contains(slots, chain.Slot{Block: block.Number}):

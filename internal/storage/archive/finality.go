@@ -59,7 +59,10 @@ func (s *Store) buildFinalityCertificate(block chain.BlockSummary) chain.Finalit
 func (s *Store) GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error) {
 	local := chain.FinalityCertificate{Block: block}
 	// The caller is not trusted, so the summary must match this producer's own final block.
-	if held, err := s.ReadFinalityCertificates(history.Range{First: block.Number, Last: block.Number}); err == nil && held[0].Block == block {
+	held, err := archiveapi.LookUpInTiers(s, func(local archiveapi.Lookups) ([]chain.FinalityCertificate, error) {
+		return local.ReadFinalityCertificates(history.Range{First: block.Number, Last: block.Number})
+	})
+	if err == nil && held[0].Block == block {
 		local = held[0]
 	}
 	if local.IsComplete() {

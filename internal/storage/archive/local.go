@@ -121,7 +121,7 @@ func (s *Store) checkAbsence(coverage, totalCoverage history.Coverage, through u
 	gap, hasGap := totalCoverage.FindGap(1, through)
 	if err := s.checkIndexed(coverage, 1, through); err != nil || !hasGap {
 		return err
-	} else if s.blocks.GetCoverage().Covers(gap.First, gap.Last) {
+	} else if s.blocks.GetCoverage().Subtract(s.cold.getIndexedCoverage()).Covers(gap.First, gap.Last) {
 		return fmt.Errorf("%w: blocks %d to %d are not indexed yet", chainview.ErrUnavailable, gap.First, gap.Last)
 	}
 	return fmt.Errorf(
@@ -175,24 +175,18 @@ func (s *Store) ReadPaymentPage(address common.Address, from chain.Slot, through
 	if err := s.checkNoPrunedPayment(address, from, through); err != nil {
 		return nil, err
 	}
-	for byteCount := 0; len(slots) > 0 && byteCount < archiveapi.MaxPageBytes; {
-		count := 1
-		for count < len(slots) && slots[count].Block == slots[0].Block {
-			count++
+	byteCount := 0
+	for _, group := range groupByBlock(slots) {
+		if byteCount >= archiveapi.MaxPageBytes {
+			page.IsLast = false
+			break
 		}
-		locations, err := s.blocks.ReadPayments(slots[:count])
+		locations, err := s.blocks.ReadPayments(group)
 		if err != nil {
 			return nil, err
 		}
-		for _, location := range locations {
-			if history.IsIndexedUnder(location.Payment, address) {
-				page.Locations = append(page.Locations, location)
-				byteCount += len(location.Payment.Raw)
-			}
-		}
-		page.Next, slots = chain.Slot{Block: slots[0].Block, Index: slots[count-1].Index + 1}, slots[count:]
+		byteCount += page.AddBlock(address, locations)
 	}
-	page.IsLast = page.IsLast && len(slots) == 0
 	return page, nil
 }
 

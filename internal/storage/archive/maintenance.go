@@ -22,7 +22,8 @@ const (
 func (s *Store) reindex(ctx context.Context) error {
 	for _, stored := range s.blocks.GetCoverage() {
 		for next := stored.First; ctx.Err() == nil; {
-			indexed := s.index.GetCoverage().Merge(s.prunedIndex.GetCoverage().Intersect(history.Coverage{{Last: s.getRetentionFloor() - 1}}))
+			expired := history.Coverage{{Last: s.getRetentionFloor() - 1}}
+			indexed := s.index.GetCoverage().Merge(s.getExpiredIndexCoverage().Intersect(expired))
 			gap, hasGap := indexed.FindGap(next, min(stored.Last, s.state.Height.Load()))
 			if !hasGap {
 				break
@@ -60,7 +61,12 @@ func (s *Store) backfill(ctx context.Context) error {
 	inventories, copyCtx := s.options.Remote.ListReachableInventories(ctx)
 	offered := mergeOfferedBlocks(inventories)
 	s.backfillInventoryAt = time.Now()
-	s.recordUnofferedBlocks(inventories, offered)
+	if s.cold == nil {
+		s.recordUnofferedBlocks(inventories, offered)
+	} else {
+		// The storage is listed only for the blocks that stay missing.
+		defer func() { s.recordUnofferedBlocks(inventories, s.cold.listObtainableBlocks(ctx, inventories)) }()
+	}
 	s.unavailable.Store(new(s.unavailable.Load().Subtract(s.blocks.GetCoverage().Merge(offered).Merge(history.Coverage{{Last: floor - 1}}))))
 
 	// The wait for a silent peer lets the other's oldest blocks expire.
@@ -112,11 +118,15 @@ func (s *Store) copyOfferedBlocks(ctx context.Context, served history.Range) {
 	}
 }
 
-// listOfferedBlocks returns the blocks that the peers store and serve. The error is nil only if all answered.
+// listOfferedBlocks returns the blocks that the peers or the storage can supply. The error is nil only if all peers
+// answered.
 func (s *Store) listOfferedBlocks(ctx context.Context) (history.Coverage, error) {
 	inventories, err := s.options.Remote.ListInventories(ctx)
 	if slices.Contains(inventories, nil) {
 		err = errors.Join(err, errors.New("a peer has sent no inventory"))
+	}
+	if s.cold != nil {
+		return s.cold.listObtainableBlocks(ctx, inventories), err
 	}
 	return mergeOfferedBlocks(inventories), err
 }

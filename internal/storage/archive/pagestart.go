@@ -2,10 +2,12 @@ package archive
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -14,7 +16,9 @@ import (
 // FindPageStart implements Reader.
 func (s *Store) FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
 	start, err := answerQuery(ctx, s, archiveapi.GetLastBlock(end),
-		func() (*chain.Slot, error) { return s.FindLocalPageStart(address, end, limit) },
+		func(local archiveapi.Lookups) (*chain.Slot, error) {
+			return local.FindLocalPageStart(address, end, limit)
+		},
 		func(remote *archiveclient.Client) (*chain.Slot, error) {
 			return remote.FindPageStart(ctx, address, end, limit)
 		})
@@ -43,6 +47,9 @@ func (s *Store) FindLocalPageStart(address common.Address, end chain.Slot, limit
 	}
 	if err := s.checkIndexed(coverage, firstSearched, archiveapi.GetLastBlock(end)); err != nil {
 		return nil, err
+	}
+	if s.cold != nil && len(slots) < limit && s.GetCompleteFloor() > 1 {
+		return nil, fmt.Errorf("%w: %s may have earlier payments in the object storage", chainview.ErrPruned, address)
 	}
 	return &start, nil
 }

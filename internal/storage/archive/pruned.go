@@ -50,8 +50,12 @@ func (s *Store) pruneFiles(ctx context.Context) error {
 	}
 	deletionFloor := s.getDeletionFloor()
 	// Blocks are deleted even if this fails, which frees a full disk.
-	err := s.prunedIndex.TakeRuns(ctx, s.index, deletionFloor)
-	indexed := s.index.GetDurableCoverage().Merge(s.prunedIndex.GetCoverage())
+	var err error
+	if s.cold == nil {
+		err = s.prunedIndex.TakeRuns(ctx, s.index, deletionFloor)
+	}
+	deletionFloor = s.cold.limitToVerified(deletionFloor)
+	indexed := s.index.GetDurableCoverage().Merge(s.getExpiredIndexCoverage())
 	for _, stored := range s.blocks.GetCoverage() {
 		if gap, hasGap := indexed.FindGap(stored.First, stored.Last); hasGap {
 			deletionFloor = min(deletionFloor, gap.First)
@@ -125,7 +129,12 @@ func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, la
 // getIndexableCoverage returns the blocks that are indexed, or can be from the local disk.
 func (s *Store) getIndexableCoverage() history.Coverage {
 	// The retention moves a block through these three in this order, so none is missed.
-	return s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.prunedIndex.GetCoverage())
+	return s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.getExpiredIndexCoverage())
+}
+
+// getExpiredIndexCoverage returns the blocks of the indexes to which the retention moves the files of the main one.
+func (s *Store) getExpiredIndexCoverage() history.Coverage {
+	return s.prunedIndex.GetCoverage().Merge(s.cold.getIndexedCoverage())
 }
 
 // copyPrunedIndex downloads the index of the blocks that can be neither read nor fetched.
@@ -134,10 +143,12 @@ func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
 	var lost history.Coverage
 	defer func() { s.lostIndex.Store(&lost) }()
 	for next := uint64(1); s.options.Remote != nil && ctx.Err() == nil; {
-		gap, hasGap := s.getIndexableCoverage().FindGap(next, s.GetCompleteFloor()-1)
-		if !hasGap {
+		pruned := history.Coverage{{First: next, Last: s.GetCompleteFloor() - 1}}
+		gaps := s.cold.limitToAbsent(pruned.Subtract(s.getIndexableCoverage()))
+		if len(gaps) == 0 {
 			break
 		}
+		gap := gaps[0]
 		err := s.options.Remote.ReadIndex(ctx, gap, func(answer io.Reader) error {
 			return s.prunedIndex.Import(ctx, answer, gap)
 		})

@@ -16,11 +16,17 @@ var _ archiveapi.Reader = (*Store)(nil)
 
 // answerQuery returns the local answer, after a short wait for height, or else that of the peers. They may
 // retain what this producer has pruned, or have a part of the pruned index that it lacks.
-func answerQuery[Result any](ctx context.Context, s *Store, height uint64, local func() (Result, error), remote func(*archiveclient.Client) (Result, error)) (Result, error) {
-	result, err := local()
+func answerQuery[Result any](
+	ctx context.Context, s *Store, height uint64, local func(archiveapi.Lookups) (Result, error),
+	remote func(*archiveclient.Client) (Result, error),
+) (Result, error) {
+	result, err := local(s)
 	if err != nil && !errors.Is(err, chainview.ErrPruned) {
 		s.WaitForStoredHeight(ctx, height)
-		result, err = local()
+		result, err = local(s)
+	}
+	if archiveapi.NeedsColdLookup(s, err) {
+		result, err = local(s.GetColdLookups())
 	}
 	if err == nil || s.options.Remote == nil {
 		return result, archiveapi.MarkUnavailable(err)
@@ -41,8 +47,8 @@ func (s *Store) selectError(localErr, remoteErr error) error {
 
 // GetBlock implements Reader.
 func (s *Store) GetBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	return answerQuery(ctx, s, number, func() (*chain.Block, error) {
-		encoded, err := s.ReadEncodedBlock(number)
+	return answerQuery(ctx, s, number, func(local archiveapi.Lookups) (*chain.Block, error) {
+		encoded, err := local.ReadEncodedBlock(number)
 		if err != nil {
 			return nil, err
 		}
@@ -53,14 +59,18 @@ func (s *Store) GetBlock(ctx context.Context, number uint64) (*chain.Block, erro
 // GetSeal implements Reader.
 func (s *Store) GetSeal(ctx context.Context, number uint64) (*chain.Entry, error) {
 	return answerQuery(ctx, s, number,
-		func() (*chain.Entry, error) { return s.ReadSeal(number) },
+		func(local archiveapi.Lookups) (*chain.Entry, error) {
+			return local.ReadSeal(number)
+		},
 		func(remote *archiveclient.Client) (*chain.Entry, error) { return remote.GetSeal(ctx, number) })
 }
 
 // GetPaymentAt implements Reader.
 func (s *Store) GetPaymentAt(ctx context.Context, slot chain.Slot) (*archiveapi.PaymentLocation, error) {
 	return answerQuery(ctx, s, slot.Block,
-		func() (*archiveapi.PaymentLocation, error) { return s.ReadPaymentAt(slot) },
+		func(local archiveapi.Lookups) (*archiveapi.PaymentLocation, error) {
+			return local.ReadPaymentAt(slot)
+		},
 		func(remote *archiveclient.Client) (*archiveapi.PaymentLocation, error) {
 			return remote.GetPaymentAt(ctx, slot)
 		})
@@ -69,7 +79,9 @@ func (s *Store) GetPaymentAt(ctx context.Context, slot chain.Slot) (*archiveapi.
 // FindBlock implements Reader.
 func (s *Store) FindBlock(ctx context.Context, hash common.Hash, through uint64) (uint64, bool, error) {
 	found, err := answerQuery(ctx, s, through,
-		func() (*archiveapi.BlockNumber, error) { return s.FindLocalBlock(hash, through) },
+		func(local archiveapi.Lookups) (*archiveapi.BlockNumber, error) {
+			return local.FindLocalBlock(hash, through)
+		},
 		func(remote *archiveclient.Client) (*archiveapi.BlockNumber, error) {
 			return remote.FindBlockNumber(ctx, hash, through)
 		})
@@ -82,7 +94,9 @@ func (s *Store) FindBlock(ctx context.Context, hash common.Hash, through uint64)
 // FindPayment implements Reader.
 func (s *Store) FindPayment(ctx context.Context, hash common.Hash, through uint64) (*archiveapi.PaymentLocation, error) {
 	return answerQuery(ctx, s, through,
-		func() (*archiveapi.PaymentLocation, error) { return s.FindLocalPayment(hash, through) },
+		func(local archiveapi.Lookups) (*archiveapi.PaymentLocation, error) {
+			return local.FindLocalPayment(hash, through)
+		},
 		func(remote *archiveclient.Client) (*archiveapi.PaymentLocation, error) {
 			return remote.FindPayment(ctx, hash, through)
 		})
@@ -91,7 +105,9 @@ func (s *Store) FindPayment(ctx context.Context, hash common.Hash, through uint6
 // GetVoids implements Reader.
 func (s *Store) GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error) {
 	return answerQuery(ctx, s, to,
-		func() ([]chain.VoidMark, error) { return s.ReadVoids(from, to) },
+		func(local archiveapi.Lookups) ([]chain.VoidMark, error) {
+			return local.ReadVoids(from, to)
+		},
 		func(remote *archiveclient.Client) ([]chain.VoidMark, error) { return remote.GetVoids(ctx, from, to) })
 }
 
@@ -99,7 +115,9 @@ func (s *Store) GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark
 func (s *Store) ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]archiveapi.PaymentLocation, error) {
 	return archiveapi.CollectPages(from, limit, func(from chain.Slot, limit int) (*archiveapi.PaymentPage, error) {
 		return answerQuery(ctx, s, through,
-			func() (*archiveapi.PaymentPage, error) { return s.ReadPaymentPage(address, from, through, limit) },
+			func(local archiveapi.Lookups) (*archiveapi.PaymentPage, error) {
+				return local.ReadPaymentPage(address, from, through, limit)
+			},
 			func(remote *archiveclient.Client) (*archiveapi.PaymentPage, error) {
 				return remote.FetchPaymentPage(ctx, address, from, through, limit)
 			})

@@ -2,8 +2,6 @@ package archive
 
 import (
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -142,8 +140,7 @@ func startWithoutProofsInSegments(t *testing.T, final *archivetest.Chain, peer a
 		if path.Base(request.URL.Path) == archiveapi.SegmentMethod {
 			selected = source.endpoint
 		}
-		target, _ := url.Parse(selected.BaseURL)
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+		forwardRequest(writer, request, selected)
 	})
 }
 

@@ -25,6 +25,9 @@ func (s *Store) GetScrubStatus() scrub.Status {
 	return status
 }
 
+// GetFreeBytes returns the free space on the file system of the archive.
+func (s *Store) GetFreeBytes() (int64, error) { return diskio.GetFreeBytes(s.options.Directory) }
+
 // omitCount serves the checks of files that count their own damage, because a read may find it first.
 func omitCount(check scrub.Check) scrub.Check {
 	return func(ctx context.Context, pace diskio.Pacer, isDue history.ScrubFilter) (int, error) {

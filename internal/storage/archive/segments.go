@@ -12,6 +12,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
@@ -43,12 +44,19 @@ func (s *Store) sealFiles(ctx context.Context) error {
 
 // planSegment is history.Segments.PlanCopy with the proofs that are not on disk yet, and with this producer's signature
 // of each block whose finality certificate it lacks.
-func (s *Store) planSegment(blocks history.Range) (*history.SegmentCopy, error) {
+// added, unless it is nil, has more proofs of the first block.
+func (s *Store) planSegment(blocks history.Range, added *history.BlockProofs) (*history.SegmentCopy, error) {
 	// A certificate leaves the queue after its sync, so the queue is read first.
 	s.mu.Lock()
 	queued := maps.Clone(s.mu.certificates)
 	s.mu.Unlock()
 	return s.segments.PlanCopy(blocks, func(proofs []history.BlockProofs) {
+		if added != nil {
+			proofs[0].Certificates = proofs[0].Certificates.Merge(added.Certificates)
+			if added.Finality.IsComplete() {
+				proofs[0].Finality = added.Finality
+			}
+		}
 		for index := range proofs {
 			held := &proofs[index]
 			number := held.Certificates.Block
@@ -70,7 +78,7 @@ func (s *Store) ExportSegment(body io.Writer, blocks history.Range) error {
 	if err := s.checkRetained(blocks.First, blocks.First); err != nil {
 		return err
 	}
-	copied, err := s.planSegment(blocks)
+	copied, err := s.planSegment(blocks, nil)
 	if err != nil {
 		return err
 	}
@@ -80,13 +88,12 @@ func (s *Store) ExportSegment(body io.Writer, blocks history.Range) error {
 	return copied.Write(body)
 }
 
-// importSegment stores and indexes the segment of blocks that input holds.
-func (s *Store) importSegment(ctx context.Context, blocks history.Range, input io.Reader) error {
+// importSegment stores and indexes the segment of blocks that write produces.
+func (s *Store) importSegment(ctx context.Context, blocks history.Range, write func(io.Writer) error) error {
 	var publishers []func()
 	canAskPeers := s.options.Remote != nil
 	err := s.segments.Import(blocks, func(file io.Writer) error {
-		_, err := io.Copy(s.load.LimitCopy(ctx, file), input)
-		return err
+		return write(s.load.LimitCopy(ctx, file))
 	}, func(block *chain.Block, proofs history.BlockProofs) (history.BlockProofs, error) {
 		if !s.index.GetCoverage().Covers(block.Number(), block.Number()) {
 			if err := chain.DecodeBodies(block.Entries); err != nil {
@@ -125,24 +132,39 @@ func (s *Store) completeFinality(block chain.BlockSummary, signatures []chain.Fi
 	return certificate
 }
 
-// fillGap copies the blocks of gap from the peers, one segment at a time.
+// fillGap copies the blocks of gap, one segment at a time.
 func (s *Store) fillGap(ctx context.Context, gap history.Range) error {
 	for gap.First <= gap.Last {
-		err := s.options.Remote.ReadSegment(ctx, gap, func(blocks history.Range, segment io.Reader) error {
-			if err := s.importSegment(ctx, blocks, segment); err != nil {
-				return err
-			}
-			gap.First = blocks.Last + 1
-			return nil
-		})
+		last, err := s.copySegment(ctx, gap)
 		if err != nil {
 			return fmt.Errorf("copy the blocks %d to %d: %w", gap.First, gap.Last, err)
 		}
 		if err := s.index.Flush(ctx); err != nil {
 			return err
 		}
+		gap.First = last + 1
 	}
 	return nil
+}
+
+// copySegment stores the first blocks of gap, and returns the last of them. It asks the peers first, whose segments
+// are larger than the objects of the storage. It wraps chainview.ErrPruned only if no source can have the first block.
+func (s *Store) copySegment(ctx context.Context, gap history.Range) (last uint64, _ error) {
+	err := s.options.Remote.ReadSegment(ctx, gap, func(blocks history.Range, segment io.Reader) error {
+		last = blocks.Last
+		return s.importSegment(ctx, blocks, func(file io.Writer) error {
+			_, err := io.Copy(file, segment)
+			return err
+		})
+	})
+	if err == nil || s.cold == nil {
+		return last, err
+	}
+	last, coldErr := s.cold.copyStoredSegment(ctx, gap)
+	if errors.Is(coldErr, coldstore.ErrAbsent) {
+		return 0, err
+	}
+	return last, coldErr
 }
 
 // completeCertificates adds to held what the peers have of a block whose segment does not certify all its payments.

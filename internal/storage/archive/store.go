@@ -28,6 +28,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/certupload"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/scrub"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/migration"
@@ -52,6 +53,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Remote reads from the other producers. It may be nil.
 	Remote *archiveclient.Client
+	// Storage receives all final blocks, and serves those that the retention has deleted. It may be nil.
+	Storage *coldstore.Store
 	// NeedsSnapshot is described at statefiles.Options.
 	NeedsSnapshot bool
 	// Signer signs final blocks as the producer with ProducerIndex. It may be nil.
@@ -62,8 +65,8 @@ type Options struct {
 
 	// minSnapshotCost and minFastForwardCost replace their defaults in tests.
 	minSnapshotCost, minFastForwardCost int64
-	// scrubPause, inventoryPeriod and sealDelay replace their defaults in tests.
-	scrubPause, inventoryPeriod, sealDelay time.Duration
+	// These replace their defaults in tests.
+	scrubPause, inventoryPeriod, sealDelay, snapshotCheckPeriod time.Duration
 	// disk is the zero value, except in the simulation.
 	disk diskio.Disk
 }
@@ -83,6 +86,8 @@ type Store struct {
 	load         *history.Load
 	scrubber     *scrub.Scrubber
 	pruningHolds pruningHolds
+	// cold is nil without Options.Storage.
+	cold *coldHistory
 	// uploader is nil without Options.Remote.
 	uploader      *certupload.Uploader
 	authenticator *linkauth.Authenticator
@@ -156,6 +161,9 @@ func Open(options Options) (*Store, error) {
 	}
 	if err := store.openFiles(options, verifier); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
+	}
+	if options.Storage != nil {
+		store.cold = newColdHistory(store)
 	}
 	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
 	store.newestFinal.Store(new(store.findNewestStored()))
@@ -253,7 +261,12 @@ func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, erro
 func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 // Close releases the files. Call it after Run has returned.
-func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
+func (s *Store) Close() error {
+	if s.cold != nil {
+		s.cold.cancel()
+	}
+	return errors.Join(s.index.Close(), s.prunedIndex.Close())
+}
 
 // Run writes blocks, certificates and snapshots, applies the retention, scrubs and fills gaps. It returns
 // nil once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
@@ -273,7 +286,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 			return nil
 		})
 	}
-	for name, task := range map[string]func(context.Context) error{
+	tasks := map[string]func(context.Context) error{
 		"snapshot":     func(ctx context.Context) error { return s.state.SaveSnapshotIfDue(ctx, source) },
 		"prune":        s.prune,
 		"reindex":      s.reindex,
@@ -284,7 +297,13 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		"seal":         s.sealFiles,
 		"replication":  s.measureReplication,
 		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.state.Height.Load()) },
-	} {
+	}
+	if s.cold != nil {
+		maps.Copy(tasks, s.cold.listTasks())
+		// No request may delay the end of Run.
+		defer context.AfterFunc(groupCtx, s.cold.cancel)()
+	}
+	for name, task := range tasks {
 		group.Go(func() error {
 			s.state.RepeatTask(groupCtx, name, task)
 			return nil

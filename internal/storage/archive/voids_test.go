@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -22,16 +24,24 @@ var testVoidMarkBlocks = []uint64{7, 14, 21, 28}
 
 // startFilter returns an endpoint that passes on to producer the methods that isPassed accepts, and refuses the others.
 func startFilter(t *testing.T, producer *testProducer, isPassed func(method string) bool) archiveapi.Endpoint {
-	target, err := url.Parse(producer.endpoint.BaseURL)
-	require.NoError(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
 	return archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		if isPassed(path.Base(request.URL.Path)) {
-			proxy.ServeHTTP(writer, request)
+			forwardRequest(writer, request, producer.endpoint)
 		} else {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
+}
+
+// forwardRequest reads the body first. A server closes that when its response begins, and a transport that is still
+// reading it then drops the connection on which the response arrives.
+func forwardRequest(writer http.ResponseWriter, request *http.Request, target archiveapi.Endpoint) {
+	body, _ := io.ReadAll(request.Body)
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	targetURL, _ := url.Parse(target.BaseURL)
+	proxy := httputil.NewSingleHostReverseProxy(targetURL)
+	proxy.Transport = target.Client.Transport
+	proxy.ServeHTTP(writer, request)
 }
 
 func requireAllVoids(t *testing.T, reader archiveapi.Reader, last uint64) {

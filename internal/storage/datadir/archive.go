@@ -7,3 +7,6 @@ const (
 	PrunedIndexName = "pruned-index"
 	SnapshotsName   = "snapshots"
 )
+
+// SnapshotNameFormat gives the name of a snapshot from its block number.
+const SnapshotNameFormat = "%012d.snapshot"

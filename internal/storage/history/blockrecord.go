@@ -80,6 +80,9 @@ func readAt(file io.ReaderAt, data []byte, offset int64) error {
 	if count == len(data) {
 		return nil
 	}
+	if errors.Is(err, ErrUnreachable) {
+		return err
+	}
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: file ends before offset %d", errCorrupt, offset+int64(len(data)))
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
 
 // MergeLane runs one merge at a time, once a lookup reads more pages than the lane allows. A later lane allows more,
@@ -26,8 +24,6 @@ func (l MergeLane) getMaxPageCount(load *Load) int {
 const (
 	// maxMergeInputs bounds the read buffers of a merge.
 	maxMergeInputs = 64
-	// freeSpaceDivisor leaves half of the free space to the other files while a merge writes its output.
-	freeSpaceDivisor = 2
 	// runOverheadItems is added to the size of each file, because even the smallest costs a page and two syncs.
 	runOverheadItems = itemsPerPage
 )
@@ -38,7 +34,8 @@ const (
 // For a fixed number of files, merging late and many at once rewrites the fewest items. So it picks the merge whose
 // output is largest in relation to its largest input. journal/history-index.md has the measurements.
 type Compactor struct {
-	Main   *Index
+	Main *Index
+	// Pruned may be the zero value.
 	Pruned PrunedIndex
 }
 
@@ -77,9 +74,16 @@ func countSearchedPages(runs []*run) (pageCount int) {
 	return pageCount
 }
 
+func (c Compactor) listPrunedRuns() []*run {
+	if c.Pruned.Index == nil {
+		return nil
+	}
+	return c.Pruned.listRuns()
+}
+
 // CountSearchedPages returns the number of pages that a lookup of an absent key reads.
 func (c Compactor) CountSearchedPages() int {
-	return countSearchedPages(c.Main.listRuns()) + countSearchedPages(c.Pruned.listRuns())
+	return countSearchedPages(c.Main.listRuns()) + countSearchedPages(c.listPrunedRuns())
 }
 
 // Compact does at most one merge, and reports whether more may be due. A file of the main index that starts below
@@ -88,13 +92,13 @@ func (c Compactor) Compact(ctx context.Context, lane MergeLane, floor uint64) (i
 	if c.CountSearchedPages() <= lane.getMaxPageCount(c.Main.load) {
 		return false, nil
 	}
-	freeBytes, err := diskio.GetFreeBytes(c.Main.directory)
+	maxFileBytes, err := c.Main.storage.GetMaxFileBytes()
 	if err != nil {
 		return false, err
 	}
-	maxItemCount := freeBytes / freeSpaceDivisor / itemBytes
+	maxItemCount := maxFileBytes / itemBytes
 	index, plan := c.Main, chooseMerge(c.Main.listRuns(), floor, maxItemCount)
-	if prunedPlan := chooseMerge(c.Pruned.listRuns(), 0, maxItemCount); prunedPlan.growth > plan.growth {
+	if prunedPlan := chooseMerge(c.listPrunedRuns(), 0, maxItemCount); prunedPlan.growth > plan.growth {
 		index, plan = c.Pruned.Index, prunedPlan
 	}
 	if plan.inputs == nil {

@@ -148,13 +148,13 @@ func TestLookupReadsFewPagesAtEveryMomentOfYears(t *testing.T) {
 
 // countingFile counts the bytes that are read.
 type countingFile struct {
-	runFile
+	RunFile
 	byteCount *atomic.Int64
 }
 
 func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.byteCount.Add(int64(len(data)))
-	return f.runFile.ReadAt(data, offset)
+	return f.RunFile.ReadAt(data, offset)
 }
 
 // addLargeRun adds a file of three groups and a part of a fourth, in which the key of each item is its index times 2.

@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -32,7 +34,10 @@ const (
 // needs no log: whatever a crash or a corrupt file loses is a gap in the coverage, and the caller adds
 // those blocks again.
 type Index struct {
+	// directory is empty if isRemote is set.
 	directory     string
+	isRemote      bool
+	storage       RunStorage
 	logger        *slog.Logger
 	load          *Load
 	disk          diskio.Disk
@@ -63,8 +68,18 @@ type IndexOptions struct {
 
 // OpenIndex opens the index files in directory. It deletes those that are corrupt or superseded.
 func OpenIndex(directory string, options IndexOptions) (*Index, error) {
+	return loadIndex(&Index{directory: directory, storage: runDirectory{directory, options.Disk}}, options)
+}
+
+// OpenRemoteIndex is OpenIndex for files that are slow to reach. It reads each new file back before it relies on it.
+// It gets its blocks from TakeRuns, and supports no scrub, export or backup.
+func OpenRemoteIndex(storage RunStorage, options IndexOptions) (*Index, error) {
+	return loadIndex(&Index{isRemote: true, storage: storage}, options)
+}
+
+func loadIndex(index *Index, options IndexOptions) (*Index, error) {
 	logger := options.Logger
-	names, err := options.Disk.PrepareDirectory(directory)
+	names, err := index.storage.ListFiles()
 	if err != nil {
 		return nil, err
 	}
@@ -75,10 +90,9 @@ func OpenIndex(directory string, options IndexOptions) (*Index, error) {
 		}
 	}
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last)) })
-	index := &Index{
-		directory: directory, logger: logger, load: cmp.Or(options.Load, NewLoad()), disk: options.Disk,
-		maxMemoryRuns: maxMemoryRuns,
-	}
+	index.logger, index.disk = logger, options.Disk
+	index.load = cmp.Or(options.Load, NewLoad())
+	index.maxMemoryRuns = maxMemoryRuns
 	var obsoleteNames []string
 	for _, blocks := range ranges {
 		name := blocks.formatName(runSuffix)
@@ -95,7 +109,7 @@ func OpenIndex(directory string, options IndexOptions) (*Index, error) {
 		}
 	}
 	index.rebuildCoverage()
-	return index, removeFiles(directory, obsoleteNames)
+	return index, index.storage.RemoveFiles(obsoleteNames)
 }
 
 func (x *Index) rebuildCoverage() {
@@ -200,7 +214,7 @@ func (x *Index) chooseFlush() []*run {
 // replaceRuns replaces adjacent runs with one file.
 func (x *Index) replaceRuns(ctx context.Context, inputs []*run, limiter *rate.Limiter) error {
 	blocks := Range{inputs[0].blocks.First, inputs[len(inputs)-1].blocks.Last}
-	return x.writeRun(ctx, blocks, limiter, func(output io.Writer) error {
+	return x.writeRun(ctx, blocks, inputs, limiter, func(output io.Writer) error {
 		if x.isCondensed {
 			return condenseRuns(output, inputs, blocks, true)
 		}
@@ -209,8 +223,10 @@ func (x *Index) replaceRuns(ctx context.Context, inputs []*run, limiter *rate.Li
 }
 
 // writeRun stores what write produces as the file of blocks, in place of the runs in that range.
-func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) error {
-	merged, err := x.createRun(ctx, blocks, limiter, write)
+func (x *Index) writeRun(
+	ctx context.Context, blocks Range, inputs []*run, limiter *rate.Limiter, write func(io.Writer) error,
+) error {
+	merged, err := x.createRun(ctx, blocks, inputs, limiter, write)
 	if err != nil {
 		return err
 	}
@@ -221,22 +237,82 @@ func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limite
 		return blocks.overlapsRun(other) && (other.blocks.First < blocks.First || other.blocks.Last > blocks.Last)
 	})
 	if isSuperseded {
-		return errors.Join(merged.file.Close(), removeFiles(x.directory, []string{blocks.formatName(runSuffix)}))
+		return errors.Join(merged.file.Close(), x.storage.RemoveFiles([]string{blocks.formatName(runSuffix)}))
 	}
 	return x.removeRuns(blocks.overlapsRun, merged)
 }
 
-// createRun stores what write produces as the file of blocks, and opens it.
-func (x *Index) createRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) (*run, error) {
-	path := x.getPath(blocks)
-	if err := x.disk.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) }); err != nil {
-		return nil, err
+// createRun stores what write produces from inputs as the file of blocks, and opens it.
+func (x *Index) createRun(
+	ctx context.Context, blocks Range, inputs []*run, limiter *rate.Limiter, write func(io.Writer) error,
+) (*run, error) {
+	var largest run
+	for _, input := range inputs {
+		largest.itemCount += input.itemCount
 	}
-	return x.openFile(blocks)
+	name := blocks.formatName(runSuffix)
+	err := x.storage.WriteFile(ctx, name, largest.getFileBytes(), func(output io.Writer) error {
+		return write(diskio.LimitWriter(ctx, output, limiter))
+	})
+	if !x.isRemote {
+		if err != nil {
+			return nil, err
+		}
+		return x.openFile(blocks)
+	}
+	var created *run
+	if err == nil {
+		created, err = x.readBack(ctx, blocks, limiter)
+	}
+	if err != nil {
+		// The next start would prefer the file to its inputs.
+		return nil, errors.Join(err, x.storage.RemoveFiles([]string{name}))
+	}
+	return created, nil
+}
+
+func (x *Index) readBack(ctx context.Context, blocks Range, limiter *rate.Limiter) (*run, error) {
+	created, err := x.openFile(blocks)
+	if err == nil {
+		err = created.copyVerified(diskio.LimitWriter(ctx, io.Discard, limiter), created.file)
+	}
+	if _, isCorrupt := errors.AsType[*runError](err); isCorrupt || errors.Is(err, errCorrupt) {
+		x.damagedFileCount.Add(1)
+		// It is no error of an input.
+		return nil, fmt.Errorf("a new index file is corrupt: %s", err.Error())
+	}
+	return created, err
+}
+
+// RemoveForeignFiles drops each file that lacks the hash which getBlockHash gives for its last block. That hash covers
+// the earlier blocks too.
+func (x *Index) RemoveForeignFiles(getBlockHash func(number uint64) (_ common.Hash, isKnown bool, _ error)) error {
+	for _, current := range x.listRuns() {
+		last := chain.Slot{Block: current.blocks.Last}
+		hash, isKnown, err := getBlockHash(last.Block)
+		if err != nil {
+			return err
+		} else if !isKnown {
+			continue
+		}
+		slots, _, err := x.Lookup(GetBlockKey(hash), last, last.Block, 1)
+		if err == nil && len(slots) == 0 {
+			x.logger.Warn("deleting the index of a replaced chain", "path", current.file.Name())
+			err = x.removeRuns(func(other *run) bool { return other == current })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *Index) openFile(blocks Range) (*run, error) {
-	opened, err := openRun(x.getPath(blocks), blocks)
+	file, fileBytes, err := x.storage.OpenFile(blocks.formatName(runSuffix))
+	if err != nil {
+		return nil, err
+	}
+	opened, err := loadRun(file, fileBytes, blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -250,6 +326,9 @@ func (x *Index) openFile(blocks Range) (*run, error) {
 }
 
 func (x *Index) overwritePage(target *run, contents []byte, offset int64) error {
+	if x.isRemote {
+		return errors.ErrUnsupported
+	}
 	file, err := os.OpenFile(x.getPath(target.blocks), os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -291,7 +370,7 @@ func (x *Index) removeRuns(matches func(*run) bool, replacements ...*run) error 
 			names = append(names, current.blocks.formatName(runSuffix))
 		}
 	}
-	return removeFiles(x.directory, names)
+	return x.storage.RemoveFiles(names)
 }
 
 func (x *Index) dropCorruptRun(corrupt *runError) error {
@@ -306,42 +385,6 @@ func (x *Index) dropCorruptRun(corrupt *runError) error {
 
 // CountDamagedFiles returns the number of files that OpenIndex, a lookup, a merge or a scrub has dropped as corrupt.
 func (x *Index) CountDamagedFiles() uint64 { return x.damagedFileCount.Load() }
-
-// Lookup returns the first slots of key, up to limit, from the slot from through the block last, in
-// order. It also returns the coverage that it searched: the result says nothing about other blocks.
-func (x *Index) Lookup(key Key, from chain.Slot, last uint64, limit int) ([]chain.Slot, Coverage, error) {
-	slots, coverage, err := x.searchRuns(item{key, packSlot(from)}, last, limit)
-	return slots, coverage, x.handleLookupError(err)
-}
-
-// handleLookupError drops the run that err reports as corrupt, and then wraps ErrMissing.
-func (x *Index) handleLookupError(err error) error {
-	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
-		return errors.Join(fmt.Errorf("%w: %w", ErrMissing, err), x.dropCorruptRun(corrupt))
-	}
-	return err
-}
-
-func (x *Index) searchRuns(start item, last uint64, limit int) ([]chain.Slot, Coverage, error) {
-	var slots []chain.Slot
-	visit := func(next item) bool {
-		isMatch := next.key == start.key && next.getSlot().Block <= last && len(slots) < limit
-		if isMatch {
-			slots = append(slots, next.getSlot())
-		}
-		return isMatch
-	}
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for _, current := range x.mu.runs {
-		if current.blocks.Last >= start.getSlot().Block && current.blocks.First <= last && len(slots) < limit {
-			if err := current.scan(start, visit); err != nil {
-				return nil, nil, err
-			}
-		}
-	}
-	return slots, x.GetCoverage(), nil
-}
 
 // Close closes the files. Afterwards the index covers nothing.
 func (x *Index) Close() error {

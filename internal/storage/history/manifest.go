@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
 
@@ -28,7 +30,16 @@ type Manifest struct {
 	// LacksProofs is set until a replaced disk has compared its proofs with those of the peers.
 	LacksProofs bool
 	// Voids holds the void marks that peers supplied for blocks that were not indexed.
-	Voids VoidSet
+	Voids   VoidSet
+	Storage StorageProgress `rlp:"optional"`
+}
+
+// StorageProgress is what a producer knows to be in an object storage. It may lag behind.
+type StorageProgress struct {
+	// ID identifies the storage.
+	ID common.Hash
+	// Checked holds the blocks that the producer has seen there, and Indexed those of its index there.
+	Checked, Indexed Coverage
 }
 
 type storedManifest struct {

@@ -76,12 +76,17 @@ func condenseRuns(output io.Writer, inputs []*run, blocks Range, isInputCondense
 	return writer.finish()
 }
 
-// addRuns durably adds those blocks of inputs that p lacks.
-func (p PrunedIndex) addRuns(ctx context.Context, inputs []*run, blocks Range, isInputCondensed bool) error {
-	p.flushMutex.Lock()
-	defer p.flushMutex.Unlock()
-	for gap, hasGap := p.GetCoverage().FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = p.GetCoverage().FindGap(gap.Last+1, blocks.Last) {
-		err := p.writeRun(ctx, gap, p.load.flushLimiter, func(output io.Writer) error { return condenseRuns(output, inputs, gap, isInputCondensed) })
+// addRuns durably adds those blocks of inputs that x lacks.
+func (x *Index) addRuns(ctx context.Context, inputs []*run, blocks Range, isInputCondensed bool) error {
+	x.flushMutex.Lock()
+	defer x.flushMutex.Unlock()
+	for gap, hasGap := x.GetCoverage().FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = x.GetCoverage().FindGap(gap.Last+1, blocks.Last) {
+		err := x.writeRun(ctx, gap, inputs, x.load.flushLimiter, func(output io.Writer) error {
+			if x.isCondensed {
+				return condenseRuns(output, inputs, gap, isInputCondensed)
+			}
+			return filterRuns(output, inputs, gap)
+		})
 		if err != nil {
 			return err
 		}
@@ -102,28 +107,28 @@ func selectAdjacent(runs []*run, matches func(*run) bool) ([]*run, Range) {
 	return runs[first:end], Range{runs[first].blocks.First, runs[end-1].blocks.Last}
 }
 
-// TakeRuns moves the runs of source that end below floor to p, but for those that are being merged. A block enters the
-// coverage of p before it leaves that of source, so a lookup searches source first.
-func (p PrunedIndex) TakeRuns(ctx context.Context, source *Index, floor uint64) error {
+// TakeRuns moves the runs of source that end below floor to x, but for those that are being merged. A block enters the
+// coverage of x before it leaves that of source, so a lookup searches source first.
+func (x *Index) TakeRuns(ctx context.Context, source *Index, floor uint64) error {
 	isDue := func(current *run) bool { return current.blocks.Last < floor && !current.isClaimed.Load() }
 	for {
 		inputs, blocks := selectAdjacent(source.listRuns(), isDue)
 		if inputs == nil {
 			return nil
 		}
-		if err := p.moveRuns(ctx, source, inputs, blocks); err != nil {
+		if err := x.moveRuns(ctx, source, inputs, blocks); err != nil {
 			return err
 		}
 	}
 }
 
-func (p PrunedIndex) moveRuns(ctx context.Context, source *Index, inputs []*run, blocks Range) error {
+func (x *Index) moveRuns(ctx context.Context, source *Index, inputs []*run, blocks Range) error {
 	release, isClaimed := source.claimRuns(inputs)
 	if !isClaimed {
 		return nil
 	}
 	defer release()
-	err := p.addRuns(ctx, inputs, blocks, false)
+	err := x.addRuns(ctx, inputs, blocks, false)
 	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
 		return errors.Join(err, source.dropCorruptRun(corrupt))
 	} else if err != nil {

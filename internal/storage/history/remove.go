@@ -31,7 +31,9 @@ func (x *Index) splitRun(ctx context.Context, input *run, removed Range) error {
 	}
 	var parts []*run
 	for _, blocks := range kept {
-		part, err := x.createRun(ctx, blocks, x.load.mergeLimiter, func(output io.Writer) error { return x.writePart(output, input, blocks) })
+		part, err := x.createRun(ctx, blocks, []*run{input}, x.load.mergeLimiter, func(output io.Writer) error {
+			return x.writePart(output, input, blocks)
+		})
 		if err != nil {
 			for _, unused := range parts {
 				_ = unused.file.Close()

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -38,13 +37,6 @@ const (
 	maxCachedGroupCount = 4096
 )
 
-// runFile is the storage of a run.
-type runFile interface {
-	io.ReaderAt
-	io.Closer
-	Name() string
-}
-
 // run holds the items of a range of blocks, in order. It is immutable, and either in memory or in a file.
 type run struct {
 	blocks    Range
@@ -52,7 +44,7 @@ type run struct {
 	// unverifiedHeight is the last of blocks whose items may be those of a replaced chain, or 0.
 	unverifiedHeight uint64
 	items            []item
-	file             runFile
+	file             RunFile
 	// directory has the last item of each group.
 	directory []item
 	// fencePages is nil unless the file has at most maxCachedGroupCount groups.
@@ -140,19 +132,15 @@ func (r *run) encodeTrailer() []byte {
 }
 
 func openRun(path string, blocks Range) (*run, error) {
-	file, err := os.Open(path)
+	file, fileBytes, err := openRunFile(path)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return loadRun(file, info.Size(), blocks)
+	return loadRun(file, fileBytes, blocks)
 }
 
 // loadRun reads the trailer of file, which it closes on failure.
-func loadRun(file runFile, fileBytes int64, blocks Range) (*run, error) {
+func loadRun(file RunFile, fileBytes int64, blocks Range) (*run, error) {
 	loaded := &run{blocks: blocks, file: file}
 	if err := loaded.readTrailer(fileBytes); err != nil {
 		return nil, errors.Join(fmt.Errorf("index file %s: %w", file.Name(), err), file.Close())
@@ -213,8 +201,8 @@ func (r *run) isPageIntact(contents page, groupIndex, pageIndex int64) bool {
 // readPage fills buffer with a checked page.
 func (r *run) readPage(buffer page, groupIndex, pageIndex int64) error {
 	err := readAt(r.file, buffer, groupIndex*groupBytes+pageIndex*diskio.PageBytes)
-	if err == nil && r.isPageIntact(buffer, groupIndex, pageIndex) {
-		return nil
+	if errors.Is(err, ErrUnreachable) || err == nil && r.isPageIntact(buffer, groupIndex, pageIndex) {
+		return err
 	}
 	group, err := r.readGroup(r.file, make([]byte, groupBytes), groupIndex)
 	if err == nil {
@@ -228,8 +216,12 @@ func (r *run) readPage(buffer page, groupIndex, pageIndex int64) error {
 func (r *run) readGroup(file io.ReaderAt, buffer []byte, groupIndex int64) ([]byte, error) {
 	start := groupIndex * groupBytes
 	group := buffer[:r.countGroupPages(groupIndex)*diskio.PageBytes]
-	if err := readAt(file, group, start); err != nil {
+	if err := readAt(file, group, start); errors.Is(err, ErrUnreachable) {
+		return nil, err
+	} else if diskio.IsUnreadable(err) {
 		copy(group, readLeniently(file, start, start+int64(len(group))))
+	} else if err != nil {
+		return nil, &runError{r, err}
 	}
 	corruptIndex := int64(-1)
 	for pageIndex := range r.countLeaves(groupIndex) + 1 {
@@ -293,7 +285,9 @@ func (r *run) copyVerified(output io.Writer, file io.ReaderAt) error {
 	}
 	expected := r.encodeTrailer()
 	stored := make([]byte, len(expected))
-	if readAt(file, stored, r.getDirectoryOffset()) != nil || !bytes.Equal(stored, expected) {
+	if err := readAt(file, stored, r.getDirectoryOffset()); errors.Is(err, ErrUnreachable) {
+		return err
+	} else if err != nil || !bytes.Equal(stored, expected) {
 		return &runError{r, fmt.Errorf("%w: trailer", errCorrupt)}
 	}
 	_, err := output.Write(expected)

@@ -84,9 +84,14 @@ func (x *Index) writePart(output io.Writer, input *run, blocks Range) error {
 	if x.isCondensed {
 		return condenseRuns(output, []*run{input}, blocks, true)
 	}
-	writer := newRunWriter(output, blocks, []*run{input})
+	return filterRuns(output, []*run{input}, blocks)
+}
+
+// filterRuns is mergeRuns without the items outside blocks.
+func filterRuns(output io.Writer, inputs []*run, blocks Range) error {
+	writer := newRunWriter(output, blocks, inputs)
 	var kept []item
-	err := mergeItems([]*run{input}, func(items []item) error {
+	err := mergeItems(inputs, func(items []item) error {
 		kept = slices.DeleteFunc(append(kept[:0], items...), func(next item) bool {
 			return !blocks.Contains(next.getSlot().Block)
 		})

@@ -56,6 +56,9 @@ func (s *MemoryStore) GetStatus() archiveapi.Status {
 	return archiveapi.Status{Floor: s.floor, Height: s.FinalHeight.Load(), BlockCost: 1}
 }
 
+// GetColdLookups implements archiveserver.Store.
+func (*MemoryStore) GetColdLookups() archiveapi.Lookups { return nil }
+
 // GetGeneration implements archiveserver.Store.
 func (s *MemoryStore) GetGeneration() uint64 { return s.Generation.Load() }
 

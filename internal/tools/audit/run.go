@@ -65,3 +65,8 @@ func (a *Auditor) Run(ctx context.Context, fetch Source, lastBlock uint64, progr
 	}
 	return a.CheckState()
 }
+
+// VerifyFinality reports whether a quorum has signed certificate, with the keys of the audited chain.
+func (a *Auditor) VerifyFinality(certificate chain.FinalityCertificate) bool {
+	return chain.FinalityCertificate{Block: certificate.Block}.Merge(certificate.Signatures, a.signatures).IsComplete()
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
@@ -35,9 +36,10 @@ type settings struct {
 	GatewayCount   int    `json:"gateways"`
 	VerifierCount  int    `json:"verifiers,omitempty"`
 	// LightGatewayCount is the number of the last gateways that have no ledger.
-	LightGatewayCount int  `json:"lightGateways,omitempty"`
-	BasePort          int  `json:"basePort"`
-	IsPrivate         bool `json:"private,omitempty"`
+	LightGatewayCount int    `json:"lightGateways,omitempty"`
+	BasePort          int    `json:"basePort"`
+	IsPrivate         bool   `json:"private,omitempty"`
+	HistoryURL        string `json:"historyUrl,omitempty"`
 }
 
 func digestBalances(rows []allocation.Row) string {
@@ -113,6 +115,12 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 	if chosen.LightGatewayCount >= chosen.GatewayCount {
 		return chosen, fmt.Errorf("--light-gateways is %d, expected fewer than the %d gateways, so that one has a ledger",
 			chosen.LightGatewayCount, chosen.GatewayCount)
+	}
+	if options.HistoryURL != "" {
+		if _, err := objectstore.Open(options.HistoryURL); err != nil {
+			return chosen, fmt.Errorf("--history-url: %w", err)
+		}
+		chosen.HistoryURL = options.HistoryURL
 	}
 	if options.IsPrivate != nil {
 		chosen.IsPrivate = *options.IsPrivate

@@ -18,10 +18,12 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/faultproxy"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -44,6 +46,8 @@ type Options struct {
 	VerifierCount     *int
 	BasePort          *int
 	IsPrivate         *bool
+	// HistoryURL is empty to keep the saved one, or to have no object storage.
+	HistoryURL string
 	// AllowedOrigins applies to a private devnet. A public one allows every origin.
 	AllowedOrigins access.Origins
 	BalancesFile   string
@@ -118,6 +122,12 @@ func (s *supervisor) run(ctx context.Context, rows []allocation.Row) error {
 	}
 	if err := s.selectAccess(); err != nil {
 		return err
+	}
+	s.layout.topology.HistoryURL = s.settings.HistoryURL
+	if directory := objectstore.GetDirectory(s.settings.HistoryURL); directory != "" {
+		if err := diskio.CreateDirectory(directory); err != nil {
+			return fmt.Errorf("--history-url: %w", err)
+		}
 	}
 	listeners, closePorts, err := s.layout.openPorts()
 	if err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 )
 
 const (
@@ -311,7 +312,10 @@ func (d *Deployment) writeBundles(nodes []wire.NodeID) error {
 		}
 		unitPath := filepath.Join(GetBundlePath(d.Directory, node), "zanzibar-"+node.String()+".service")
 		if err := diskio.WriteFile(unitPath, func(writer io.Writer) error {
-			return unitTemplate.Execute(writer, map[string]any{"Node": node, "Service": d.Topology.Service, "Configuration": ConfigurationName})
+			return unitTemplate.Execute(writer, map[string]any{
+				"Node": node, "Service": d.Topology.Service, "Configuration": ConfigurationName,
+				"HistoryDirectory": objectstore.GetDirectory(d.Topology.BuildConfiguration(node).HistoryURL),
+			})
 		}); err != nil {
 			return err
 		}

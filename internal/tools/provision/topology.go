@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 )
 
 const (
@@ -49,6 +50,8 @@ type Topology struct {
 	// ReadAccess, a deployment is private, and a test deployment public.
 	ReadAccess     access.Mode    `toml:"read_access,omitempty"`
 	AllowedOrigins access.Origins `toml:"allowed_origins,omitempty"`
+	// HistoryURL is copied to the configuration of every producer.
+	HistoryURL string `toml:"history_url,omitempty"`
 	// TrustedProxies is copied to the configuration of every gateway.
 	TrustedProxies []string          `toml:"trusted_proxies,omitempty"`
 	Genesis        GenesisParameters `toml:"genesis"`
@@ -170,6 +173,12 @@ func (t *Topology) Validate() error {
 	}
 	if err := t.newGenesis().Validate(); err != nil {
 		return errors.New(genesisFieldNames.Replace(err.Error()))
+	}
+	if err := config.CheckHistoryURL(t.HistoryURL); err != nil {
+		return err
+	}
+	if directory := objectstore.GetDirectory(t.HistoryURL); directory != "" && !unitValuePattern.MatchString(directory) {
+		return fmt.Errorf("field history_url names %q, expected a path of letters, digits and ._-", directory)
 	}
 	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {
 		return err
@@ -338,6 +347,7 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	switch node.Role {
 	case wire.RoleProducer:
 		file.GenesisAccountsFile = accountsName
+		file.HistoryURL = t.HistoryURL
 	case wire.RoleBroker, wire.RoleGateway:
 		file.Brokers = t.listEndpoints(wire.RoleBroker)
 	}

@@ -110,7 +110,9 @@ func (e Evidence) applyToProducer(
 		return err
 	}
 	if target.Archived.IsZero() && plan.BaseSource.Node.Role != wire.RoleProducer {
-		return errors.New("only a backup has the history of the chain; run \"zanzibar restore\" on this producer first")
+		if err := checkHistoryIsStored(ctx, node, plan.Base); err != nil {
+			return err
+		}
 	}
 	if target.Signer, err = newSigner(node, plan); err != nil {
 		return err

@@ -41,7 +41,7 @@ func (h *handler) writeBlocks(body io.Writer, arguments *archiveapi.Query) error
 		if !arguments.IncludesFinality {
 			return nil
 		}
-		encoded := h.encodeFinality(copied)
+		encoded := encodeFinality(h.store, copied)
 		_, err := body.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
 		return err
 	})

@@ -31,17 +31,17 @@ func (h *handler) serveFinality(class requestClass) func(context.Context, http.R
 			h.store.WaitForFinalHeight(ctx, blocks.Last)
 		})
 		// An empty query makes serveAnswer wait for no height.
-		return h.serveAnswer(class, func(*archiveapi.Query) ([]byte, error) {
-			certificates, err := h.store.ReadFinalityCertificates(blocks)
+		return h.serveAnswer(class, func(source archiveapi.Lookups, _ *archiveapi.Query) ([]byte, error) {
+			certificates, err := source.ReadFinalityCertificates(blocks)
 			return encodeAnswer(&certificates, err)
 		})(ctx, writer, &archiveapi.Query{})
 	}
 }
 
 // encodeFinality returns the RLP of the certificate that follows a block. It has no signature if the producer cannot read any.
-func (h *handler) encodeFinality(number uint64) []byte {
+func encodeFinality(source archiveapi.Lookups, number uint64) []byte {
 	var certificate chain.FinalityCertificate
-	if held, err := h.store.ReadFinalityCertificates(history.Range{First: number, Last: number}); err == nil {
+	if held, err := source.ReadFinalityCertificates(history.Range{First: number, Last: number}); err == nil {
 		certificate = held[0]
 	}
 	return chain.MustEncodeRLP(&certificate)

@@ -25,8 +25,10 @@ var (
 	lookupLimits = admission.Limits{
 		MaxConcurrent: 4, MaxQueued: 512, QueueTimeout: 200 * time.Millisecond, DutyCycle: 0.375,
 	}
-	blockLimits    = admission.Limits{MaxConcurrent: 8, MaxQueued: 256, QueueTimeout: time.Second, DutyCycle: 0.125}
-	snapshotLimits = admission.Limits{MaxConcurrent: 4, MaxQueued: 64, QueueTimeout: 3 * time.Second}
+	// coldLookupLimits has no duty cycle, because its requests mostly wait.
+	coldLookupLimits = admission.Limits{MaxConcurrent: 32, MaxQueued: 256, QueueTimeout: 200 * time.Millisecond}
+	blockLimits      = admission.Limits{MaxConcurrent: 8, MaxQueued: 256, QueueTimeout: time.Second, DutyCycle: 0.125}
+	snapshotLimits   = admission.Limits{MaxConcurrent: 4, MaxQueued: 64, QueueTimeout: 3 * time.Second}
 )
 
 const (
@@ -50,19 +52,21 @@ type requestClass struct {
 }
 
 type handler struct {
-	store     Store
-	source    archiveapi.SnapshotSource
-	snapshots requestClass
-	uploads   *admission.Budget
-	waiting   chan struct{}
+	store       Store
+	source      archiveapi.SnapshotSource
+	snapshots   requestClass
+	uploads     *admission.Budget
+	coldLookups *admission.Budget
+	waiting     chan struct{}
 }
 
-// NewHandler returns the server of Client, for the paths under PathPrefix. It answers from the local disk
-// alone. The caller authenticates the clients.
+// NewHandler returns the server of Client, for the paths under PathPrefix. It asks no other
+// producer. The caller authenticates the clients.
 func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	server := &handler{
 		store: store, source: source, uploads: admission.NewBudget(uploadLimits), waiting: make(chan struct{}, maxWaitingRequests),
-		snapshots: requestClass{budget: admission.NewBudget(snapshotLimits), limiter: diskio.NewByteLimiter(servedSnapshotBytesPerSecond)},
+		coldLookups: admission.NewBudget(coldLookupLimits),
+		snapshots:   requestClass{budget: admission.NewBudget(snapshotLimits), limiter: diskio.NewByteLimiter(servedSnapshotBytesPerSecond)},
 	}
 	lookups := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
 	blocks := requestClass{budget: admission.NewBudget(blockLimits), limiter: diskio.NewByteLimiter(blockBytesPerSecond), holdsSlotWhileSending: true}
@@ -85,32 +89,41 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	route(archiveapi.BlockMethod, server.serveAnswer(blocks, server.readBlock))
 	// A peer takes a refused inventory for the loss of every block, so clients' lookups must not use up its budget.
 	inventories := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
-	route(archiveapi.InventoryMethod, server.serveAnswer(inventories, func(*archiveapi.Query) ([]byte, error) { return encodeAnswer(store.GetInventory(), nil) }))
-	for method, answer := range map[string]func(*archiveapi.Query) ([]byte, error){
-		archiveapi.SealMethod:        func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadSeal(q.Height)) },
-		archiveapi.PaymentAtMethod:   func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadPaymentAt(q.From)) },
-		archiveapi.BlockNumberMethod: func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.FindLocalBlock(q.Hash, q.Height)) },
-		archiveapi.PaymentMethod: func(q *archiveapi.Query) ([]byte, error) {
-			return encodeAnswer(store.FindLocalPayment(q.Hash, q.Height))
+	route(archiveapi.InventoryMethod, server.serveAnswer(inventories,
+		func(archiveapi.Lookups, *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.GetInventory(), nil)
+		}))
+	for method, answer := range map[string]answerFunc{
+		archiveapi.SealMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.ReadSeal(q.Height))
 		},
-		archiveapi.CertificatesMethod: func(q *archiveapi.Query) ([]byte, error) {
-			return encodeAnswer(store.FindLocalCertificates(q.From, q.Hash))
+		archiveapi.PaymentAtMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.ReadPaymentAt(q.From))
 		},
-		archiveapi.VoidsMethod: func(q *archiveapi.Query) ([]byte, error) {
-			marks, err := store.ReadVoids(q.From.Block, q.Height)
+		archiveapi.BlockNumberMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.FindLocalBlock(q.Hash, q.Height))
+		},
+		archiveapi.PaymentMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.FindLocalPayment(q.Hash, q.Height))
+		},
+		archiveapi.CertificatesMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.FindLocalCertificates(q.From, q.Hash))
+		},
+		archiveapi.VoidsMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			marks, err := source.ReadVoids(q.From.Block, q.Height)
 			return encodeAnswer(&marks, err)
 		},
-		archiveapi.CertificateCountsMethod: func(q *archiveapi.Query) ([]byte, error) {
+		archiveapi.CertificateCountsMethod: func(_ archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
 			return encodeAnswer(store.CountCertificates(q.From.Block, q.Height))
 		},
-		archiveapi.VoidSetMethod: func(q *archiveapi.Query) ([]byte, error) {
+		archiveapi.VoidSetMethod: func(_ archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
 			return encodeAnswer(store.ReadVoidSet(q.From.Block, q.Height))
 		},
-		archiveapi.PaymentsMethod: func(q *archiveapi.Query) ([]byte, error) {
-			return encodeAnswer(store.ReadPaymentPage(q.Address, q.From, q.Height, int(q.Limit)))
+		archiveapi.PaymentsMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.ReadPaymentPage(q.Address, q.From, q.Height, int(q.Limit)))
 		},
-		archiveapi.PageStartMethod: func(q *archiveapi.Query) ([]byte, error) {
-			return encodeAnswer(store.FindLocalPageStart(q.Address, q.From, int(q.Limit)))
+		archiveapi.PageStartMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.FindLocalPageStart(q.Address, q.From, int(q.Limit)))
 		},
 	} {
 		route(method, server.serveAnswer(lookups, answer))
@@ -150,10 +163,10 @@ func (h *handler) serveStatus(_ context.Context, writer http.ResponseWriter, _ *
 	return nil
 }
 
-func (h *handler) readBlock(arguments *archiveapi.Query) ([]byte, error) {
-	encoded, err := h.store.ReadEncodedBlock(arguments.Height)
+func (h *handler) readBlock(source archiveapi.Lookups, arguments *archiveapi.Query) ([]byte, error) {
+	encoded, err := source.ReadEncodedBlock(arguments.Height)
 	if err == nil && arguments.IncludesFinality {
-		encoded = append(encoded, h.encodeFinality(arguments.Height)...)
+		encoded = append(encoded, encodeFinality(source, arguments.Height)...)
 	}
 	return encoded, err
 }
@@ -173,20 +186,39 @@ func (h *handler) runBoundedWait(wait func()) {
 	}
 }
 
-func (h *handler) serveAnswer(class requestClass, answer func(*archiveapi.Query) ([]byte, error)) func(context.Context, http.ResponseWriter, *archiveapi.Query) error {
+type answerFunc func(archiveapi.Lookups, *archiveapi.Query) ([]byte, error)
+
+// computeAnswer runs answer in a slot of class. The caller calls release once it has sent the answer.
+func (class requestClass) computeAnswer(
+	ctx context.Context, source archiveapi.Lookups, answer answerFunc, arguments *archiveapi.Query,
+) (encoded []byte, release func(), _ error) {
+	releaseSlot, err := class.budget.Acquire(ctx)
+	if err != nil {
+		return nil, func() {}, err
+	}
+	start := time.Now()
+	encoded, err = answer(source, arguments)
+	workDuration := time.Since(start) + requestOverhead
+	if class.holdsSlotWhileSending && err == nil {
+		return encoded, func() { releaseSlot(workDuration) }, nil
+	}
+	releaseSlot(workDuration)
+	return encoded, func() {}, err
+}
+
+func (h *handler) serveAnswer(
+	class requestClass, answer answerFunc,
+) func(context.Context, http.ResponseWriter, *archiveapi.Query) error {
+	// A slow storage holds only the slots of this class, and so delays no answer from the local disk.
+	cold := class
+	cold.budget = h.coldLookups
 	return func(ctx context.Context, writer http.ResponseWriter, arguments *archiveapi.Query) error {
 		h.waitForHeight(ctx, arguments.Height)
-		release, err := class.budget.Acquire(ctx)
-		if err != nil {
-			return err
+		encoded, release, err := class.computeAnswer(ctx, h.store, answer, arguments)
+		if archiveapi.NeedsColdLookup(h.store, err) {
+			encoded, release, err = cold.computeAnswer(ctx, h.store.GetColdLookups(), answer, arguments)
 		}
-		start := time.Now()
-		encoded, err := answer(arguments)
-		if workDuration := time.Since(start) + requestOverhead; class.holdsSlotWhileSending {
-			defer release(workDuration)
-		} else {
-			release(workDuration)
-		}
+		defer release()
 		if err != nil {
 			return err
 		}

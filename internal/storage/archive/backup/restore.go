@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/migration"
@@ -31,7 +32,38 @@ type Summary struct {
 
 // Restore writes a backup of any producer of the chain into dataDirectory, which must be missing or hold no data. The
 // directory is not initialized afterwards, so node recovers from its peers before it votes. On error no archive is left.
-func Restore(ctx context.Context, reader io.Reader, dataDirectory string, node wire.NodeID, genesis *chain.Genesis) (summary Summary, err error) {
+func Restore(
+	ctx context.Context, reader io.Reader, dataDirectory string, node wire.NodeID, genesis *chain.Genesis,
+) (Summary, error) {
+	return restoreArchive(ctx, dataDirectory, node, genesis, func(target string) (manifest, error) {
+		return readFiles(reader, genesis.ComputeHash(), func(name string, contents io.Reader) error {
+			return extractFile(name, contents, target)
+		})
+	})
+}
+
+// RestoreFromStorage is Restore for the newest state of an object storage. The producer reads the earlier history from
+// there after its start.
+func RestoreFromStorage(
+	ctx context.Context, storage *coldstore.Store, dataDirectory string, node wire.NodeID, genesis *chain.Genesis,
+	logger *slog.Logger,
+) (height uint64, _ error) {
+	summary, err := restoreArchive(ctx, dataDirectory, node, genesis, func(target string) (manifest, error) {
+		extraction, err := storage.ExtractNewest(ctx, target, logger)
+		if err == nil && extraction.Gap != nil {
+			logger.Warn("the later blocks of the object storage are left out", "error", extraction.Gap)
+		}
+		// The producer has the genesis accounts.
+		genesisPath := filepath.Join(target, datadir.SnapshotsName, fmt.Sprintf(datadir.SnapshotNameFormat, 0))
+		return manifest{FormatVersion: FormatVersion, Height: extraction.Height}, errors.Join(err, os.RemoveAll(genesisPath))
+	})
+	return summary.Height, err
+}
+
+func restoreArchive(
+	ctx context.Context, dataDirectory string, node wire.NodeID, genesis *chain.Genesis,
+	extract func(target string) (manifest, error),
+) (summary Summary, err error) {
 	if node.Role != wire.RoleProducer {
 		return summary, fmt.Errorf("restore backup: node is %s, expected a producer", node)
 	}
@@ -44,7 +76,7 @@ func Restore(ctx context.Context, reader io.Reader, dataDirectory string, node w
 	if err := directory.CheckEmpty(); err != nil {
 		return summary, err
 	}
-	described, err := readFiles(reader, genesis.ComputeHash(), func(name string, contents io.Reader) error { return extractFile(name, contents, target) })
+	described, err := extract(target)
 	if err == nil {
 		summary, err = finishArchive(ctx, target, described, genesis)
 	}

@@ -17,7 +17,7 @@ func ListSnapshotPaths(directory string) []string {
 	entries, _ := os.ReadDir(set.directory)
 	var paths []string
 	for _, entry := range slices.Backward(entries) {
-		if filepath.Ext(entry.Name()) == filepath.Ext(snapshotNameFormat) {
+		if filepath.Ext(entry.Name()) == filepath.Ext(datadir.SnapshotNameFormat) {
 			paths = append(paths, filepath.Join(set.directory, entry.Name()))
 		}
 	}

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 const (
-	snapshotNameFormat = "%012d.snapshot"
-	unusableSuffix     = ".unusable"
+	unusableSuffix = ".unusable"
 	// KeptSnapshotCount leaves one to fall back on if the newest is corrupt.
 	KeptSnapshotCount = 2
 )
@@ -44,7 +44,7 @@ func openSnapshotSet(directory string, keptCount int) (*snapshotSet, error) {
 }
 
 func (s *snapshotSet) getPath(height uint64) string {
-	return filepath.Join(s.directory, fmt.Sprintf(snapshotNameFormat, height))
+	return filepath.Join(s.directory, fmt.Sprintf(datadir.SnapshotNameFormat, height))
 }
 
 // refresh lists the files, and deletes all but the newest keptCount.
@@ -56,7 +56,7 @@ func (s *snapshotSet) refresh() error {
 	var files []snapshotInfo
 	for _, entry := range entries {
 		var height uint64
-		if _, err := fmt.Sscanf(entry.Name(), snapshotNameFormat, &height); err != nil || entry.Name() != filepath.Base(s.getPath(height)) {
+		if _, err := fmt.Sscanf(entry.Name(), datadir.SnapshotNameFormat, &height); err != nil || entry.Name() != filepath.Base(s.getPath(height)) {
 			continue
 		}
 		info, err := entry.Info()

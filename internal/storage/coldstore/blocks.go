@@ -1,0 +1,118 @@
+package coldstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
+)
+
+const (
+	blocksDirectory = "blocks"
+	// UploadWindow is the age up to which blocks are uploaded in any order.
+	UploadWindow = 30 * time.Second
+	// maxBlockNumber is the greatest number that a key has digits for.
+	maxBlockNumber = 999_999_999_999
+)
+
+func (s *Store) getBlockKey(number uint64) string {
+	name := history.FormatSegmentName(history.Range{First: number, Last: number})
+	return path.Join(s.root, blocksDirectory, fmt.Sprintf("%08d", number/blocksPerDirectory), name)
+}
+
+// CountWindowBlocks returns the number of blocks in UploadWindow.
+func (s *Store) CountWindowBlocks() uint64 { return uint64(UploadWindow/s.genesis.Interval()) + 1 }
+
+// PutBlock stores a segment of one block.
+func (s *Store) PutBlock(ctx context.Context, segment *history.SegmentCopy) error {
+	upload := objectstore.Upload{ByteCount: segment.ByteCount, Write: segment.Write}
+	return s.put(ctx, s.getBlockKey(segment.Blocks.First), upload)
+}
+
+// KeepReplaced stores a copy of a block that a recovery has replaced, which nothing reads.
+func (s *Store) KeepReplaced(ctx context.Context, block *history.SingleBlock) error {
+	name := fmt.Sprintf("%012d-%x%s", block.Seal.Block, block.Seal.Seal().BlockHash, history.SegmentSuffix)
+	return s.put(ctx, path.Join(s.root, "replaced", name), objectstore.Upload{
+		ByteCount: int64(len(block.Contents)),
+		Write: func(output io.Writer) error {
+			_, err := output.Write(block.Contents)
+			return err
+		},
+	})
+}
+
+// HasBlock reads only the header of an object, and reports whether that is intact and names the block with hash.
+func (s *Store) HasBlock(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
+	header, err := s.read(ctx, s.getBlockKey(number), 0, history.SegmentHeaderBytes, history.SegmentHeaderBytes)
+	stored, isIntact := history.ParseFirstBlockHash(header)
+	return isIntact && stored == hash, err
+}
+
+// ReadBlock checks every checksum and hash link of a block. Unless verifier is nil, a quorum's finality signatures, or
+// else the signature of the seal, must be valid too.
+func (s *Store) ReadBlock(ctx context.Context, number uint64, verifier *chain.Verifier) (*history.SingleBlock, error) {
+	contents, err := s.read(ctx, s.getBlockKey(number), 0, 0, history.MaxSegmentBytes)
+	if err != nil {
+		return nil, fmt.Errorf("read block %d: %w", number, err)
+	}
+	block, err := history.ParseSingleBlock(contents, number)
+	if err == nil && verifier != nil {
+		finality := &block.Proofs.Finality
+		*finality = chain.FinalityCertificate{Block: chain.SummarizeBlock(block.Seal)}.Merge(finality.Signatures, verifier)
+		if !finality.IsComplete() && !verifier.VerifyEntry(block.Seal) {
+			err = errors.New("it has no valid signature")
+		}
+	}
+	if err != nil {
+		return nil, s.ReportCorruption(fmt.Errorf("block %d: %w", number, err))
+	}
+	return block, nil
+}
+
+// ListBlocks returns the first blocks from first on that have an object, up to maxCount.
+func (s *Store) ListBlocks(ctx context.Context, first uint64, maxCount int) (stored history.Coverage, _ error) {
+	if first > maxBlockNumber {
+		return nil, nil
+	}
+	objects, err := s.list(ctx, blocksDirectory, s.getBlockKey(max(first, 1)-1), maxCount)
+	for _, object := range objects {
+		blocks, isValid := history.ParseRangeName(path.Base(object.Key), history.SegmentSuffix)
+		if !isValid || object.Key != s.getBlockKey(blocks.First) {
+			return nil, s.ReportCorruption(fmt.Errorf("%s is not the key of a block", object.Key))
+		}
+		stored = stored.Merge(history.Coverage{blocks})
+	}
+	return stored, err
+}
+
+// FindHeight returns the newest block that has an object, or the one before the first gap of the upload window.
+func (s *Store) FindHeight(ctx context.Context) (uint64, error) {
+	// The newest block is at least low, and below high.
+	low, high := uint64(0), uint64(maxBlockNumber+1)
+	for low+1 < high {
+		probe := min(2*low+1, (low+high)/2)
+		stored, err := s.ListBlocks(ctx, probe, 1)
+		if err != nil {
+			return 0, err
+		}
+		if len(stored) == 0 {
+			high = probe
+		} else {
+			low = stored[0].First
+		}
+	}
+	first := low - min(low, s.CountWindowBlocks()) + 1
+	stored, err := s.ListBlocks(ctx, first, int(s.CountWindowBlocks()))
+	if gap, hasGap := stored.FindGap(first, low); hasGap {
+		return gap.First - 1, err
+	}
+	return low, err
+}

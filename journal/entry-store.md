@@ -78,3 +78,17 @@ A node that has lost an acknowledged write must not vote, and a node that lost p
 - A manifest would show a missing first or last segment, at the cost of another sync. Instead each record names the oldest record that is
   still required, and a spare always exists after the segment in use.
 - Not detectable: corruption of the very last record, and a rollback of the whole directory. The recovery protocol covers those.
+
+## No zeroing at high rates
+
+At 300,000 payments/s each of the devnet's eight stores writes 41 MB/s. A broker recycles nothing until it reaches its retention, so zeroing nearly doubled the 330 MB/s, on a disk that took about 800 MB/s with `dd` and also holds three histories.
+A store whose last segment filled at 20 MiB/s or more therefore only allocates the next ones.
+
+`BenchmarkStore/*/growing` with the threshold at 10 MiB/s, six alternating runs on a machine with a load average of 40 to 68, in ms:
+
+| Rate of each store | Zeroed, p50 | p99 | Allocated, p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 14 MB/s | 0.3 to 1.5 | 35, 79, 27, 38, 13, 4.6 | 0.3 to 1.4 | 5.2, 9.8, 19, 135, 22, 18 |
+| 40 MB/s | 1.0 to 2.4 | 80, 34, 7.2, 28, 12, 31 | 0.5 to 2.6 | 6.4, 16, 103, 19, 16, 14 |
+
+The noise hides any change of the latency. What is certain is that the bytes halve, so the threshold is above the first row.

@@ -60,3 +60,8 @@ var unreadableErrnos = []syscall.Errno{
 	syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EREMOTEIO, syscall.ENOLINK, syscall.ETIMEDOUT,
 	syscall.EBADMSG, syscall.EUCLEAN,
 }
+
+// Allocate extends file to size bytes that read as zeros and have their space reserved, without writing them.
+func Allocate(file *os.File, size int64) error {
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), 0, 0, size))
+}

@@ -3,6 +3,7 @@
 package diskio
 
 import (
+	"errors"
 	"os"
 	"syscall"
 )
@@ -12,6 +13,9 @@ func writeBack(*os.File, int64, int64) error { return nil }
 
 // SyncData makes file durable. On macOS, os.File.Sync uses F_FULLFSYNC, which also flushes the disk's cache.
 func SyncData(file *os.File) error { return file.Sync() }
+
+// Allocate returns errors.ErrUnsupported, because there is no fallocate.
+func Allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
 // OpenDirect is os.OpenFile, because there is no O_DIRECT.
 func OpenDirect(path string, flags int) (*os.File, error) { return os.OpenFile(path, flags, FileMode) }

@@ -15,8 +15,8 @@ const (
 	SubtreeLeafCount = 1 << subtreeLevel
 	// leafGroupCount is the number of leaves that are hashed together. Their nodes fit in the L1 cache.
 	leafGroupCount = 512
-	// Up to maxLeafTaskCount goroutines hash the transfers of a group's payments, each at least minTransfersPerTask. One
-	// would hash only about 1.5 million a second.
+	// Up to maxLeafTaskCount goroutines hash the transfers of a group's payments, each at least minTransfersPerTask.
+	// One would hash only about 1.5 million a second.
 	maxLeafTaskCount    = 4
 	minTransfersPerTask = 512
 )

@@ -116,7 +116,7 @@ func BenchmarkWriteStrategies(b *testing.B) {
 
 // BenchmarkStore measures whole stores: while they zero new segments, and while they recycle trimmed ones.
 func BenchmarkStore(b *testing.B) {
-	for _, itemBytes := range []int{1000, 10_000} {
+	for _, itemBytes := range []int{1000, 7000, 20_000} {
 		for _, phase := range []string{"growing", "recycling"} {
 			b.Run(fmt.Sprintf("%d/%s", itemBytes, phase), func(b *testing.B) {
 				entries := slices.Repeat([]*chain.Entry{newEntry(1, itemBytes)}, 100)

@@ -21,7 +21,10 @@ const (
 	// zeroChunkBytes and zeroChunkPause pace the zeroing of a new segment at under 64 MB/s.
 	zeroChunkBytes = 128 << 10
 	zeroChunkPause = 2 * time.Millisecond
-	preparingName  = "preparing.tmp"
+	// minUnzeroedBytesPerSecond is the write rate from which new segments are only allocated. Zeroing spares each sync a
+	// commit of the file system's journal, but doubles the bytes that the disk takes.
+	minUnzeroedBytesPerSecond = 20 << 20
+	preparingName             = "preparing.tmp"
 )
 
 // segment describes one file. Only the writer changes the segment in use; the others do not change.
@@ -158,8 +161,15 @@ func (s *Store) openSpare(spare *segment) (err error) {
 }
 
 // formatSegment extends file with zeros to the size of spare and writes the header. Every page is then
-// allocated and written, so the sync of a record changes no metadata and waits for no journal commit.
+// allocated and written, so the sync of a record changes no metadata and waits for no journal commit. At a high write
+// rate, the pages are only allocated.
 func (s *Store) formatSegment(file *os.File, spare *segment, chunkPause time.Duration) error {
+	if s.isWriteRateHigh.Load() {
+		err := diskio.Allocate(file, spare.size)
+		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
 	info, err := file.Stat()
 	if err != nil {
 		return err

@@ -3,7 +3,8 @@
 // The store is a run of numbered segment files. A record is one direct write and one fdatasync into
 // pages that the file system has already allocated and written; a growing file would make every sync
 // wait for the file system's journal. A background goroutine prepares spare segments from zeros or
-// from trimmed segments. If no spare is ready, the writer extends its segment instead of waiting.
+// from trimmed segments, and at a high write rate only allocates them.
+// If no spare is ready, the writer extends its segment instead of waiting.
 //
 // Invariants:
 //   - A record starts on a new page, and only after the previous record is durable. So a torn write
@@ -24,6 +25,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -61,6 +63,8 @@ type Store struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	trimBelow atomic.Uint64
+	// isWriteRateHigh is set if the last segment was filled at minUnzeroedBytesPerSecond or more.
+	isWriteRateHigh atomic.Bool
 	// loaded is nil until a lazyLoader has read the older segments.
 	loaded atomic.Pointer[[]*segment]
 
@@ -74,8 +78,10 @@ type Store struct {
 	writer struct {
 		sync.Mutex
 		// completed are the segments before current that are still required, oldest first.
-		completed     []*segment
-		current       *segment
+		completed []*segment
+		current   *segment
+		// advancedAt is when the writer moved to current.
+		advancedAt    time.Time
 		nextRecord    uint64
 		firstRequired uint64
 		state         []byte
@@ -312,7 +318,10 @@ func (s *Store) advanceSegment() bool {
 	if previous := s.writer.current; previous != nil {
 		_ = previous.file.Close() // Every record in it is already durable.
 		s.writer.completed = append(s.writer.completed, previous)
+		bytesPerSecond := float64(previous.end) / time.Since(s.writer.advancedAt).Seconds()
+		s.isWriteRateHigh.Store(bytesPerSecond >= minUnzeroedBytesPerSecond)
 	}
+	s.writer.advancedAt = time.Now()
 	s.writer.current = next
 	s.wakeMaintenance()
 	return true

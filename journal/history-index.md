@@ -90,3 +90,9 @@ Single runs on four cores of a busy shared machine:
 | Merge per payment, without I/O: a heap of 8 inputs, and a radix sort of batches from 14 | 101 ns | 82 ns |
 
 A radix sort from the most significant bits was no faster for a whole block than the three passes from the least (162 against 158 ns). It stays because the merge uses it too.
+
+### CPU of the items
+
+In a profile at 200,000 payments/s, building and sorting the items of a block took 1.3 of the history's 1.8 µs per payment. Each kind is now sorted by itself, a busy address is set aside in one pass, and
+duplicates are dropped per payment. `BenchmarkIndexing/build` fell from 626 to 700 ns to 497 to 645 ns, in four alternating runs on one core of the busy machine. A cache of 16,384 address keys was slower than one of 4,096 in three of them.
+What remains is mostly SHA-256 of the addresses. A cheaper key needs a second kind of file, because a pruned index cannot be built again.

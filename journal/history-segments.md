@@ -28,3 +28,8 @@ The tasks run one at a time, so it finds no race between two of them.
 
 - The first backfill asked the other peers for missing certificates after it had stored the segment. For a moment, and for good after a crash, the history then counted as complete. An existing test caught it, and the question now precedes the rename.
 - The first manifest test compared bytes, although the copied void marks change that file after a restart.
+
+## Checks of the simulation
+
+Each of these edits makes seeds of the default 48 fail: no sync of the tail (21 seeds), of a new segment (21), of its directory (10) or of a block (24), and late proofs that are dropped (39). Deleting a block whose index is only in memory failed none of those, and one of 400.
+600 seeds of the unchanged code passed.

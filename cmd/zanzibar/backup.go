@@ -127,7 +127,14 @@ func restoreFromHistory(command *cobra.Command, node *config.Node) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	height, err := backup.RestoreFromStorage(command.Context(), storage, node.DataDirectory, node.ID, node.Genesis, logger)
+	height, err := backup.RestoreFromStorage(
+		command.Context(),
+		storage,
+		node.DataDirectory,
+		node.ID,
+		node.Genesis,
+		logger,
+	)
 	if err == nil {
 		fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", node.ID, height)
 	}

@@ -76,7 +76,11 @@ func newCollectCommand() *cobra.Command {
 			"gateway also supplies its memory. Directories are merged by copying their files.",
 	}
 	backupPath := command.Flags().String("backup", "", "collect this backup `file` instead of the node")
-	isHistory := command.Flags().Bool("history", false, "collect the object storage of this producer instead of the node")
+	isHistory := command.Flags().Bool(
+		"history",
+		false,
+		"collect the object storage of this producer instead of the node",
+	)
 	command.MarkFlagsMutuallyExclusive("backup", "history")
 	return withNodeAndEvidence(command, config.LoadWithoutKeys,
 		func(node *config.Node, evidence recovery.Evidence) error {

@@ -77,9 +77,24 @@ func startCluster(t *testing.T, retentionBlocks uint64, arguments ...string) *cl
 	}
 
 	c := &cluster{
-		Devnet: devnettest.Start(t, devnettest.Options{Directory: directory, WalletCount: walletCount, BrokerCount: len(brokers), GatewayCount: len(gateways), HasLinkFaults: true, Arguments: arguments}),
-		t:      t, retentionBlocks: retentionBlocks, connections: map[string]*rpc.Client{},
-		httpClient: &http.Client{Timeout: callTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: walletCount}},
+		Devnet: devnettest.Start(
+			t,
+			devnettest.Options{
+				Directory:     directory,
+				WalletCount:   walletCount,
+				BrokerCount:   len(brokers),
+				GatewayCount:  len(gateways),
+				HasLinkFaults: true,
+				Arguments:     arguments,
+			},
+		),
+		t:               t,
+		retentionBlocks: retentionBlocks,
+		connections:     map[string]*rpc.Client{},
+		httpClient: &http.Client{
+			Timeout:   callTimeout,
+			Transport: &http.Transport{MaxIdleConnsPerHost: walletCount},
+		},
 	}
 	for _, name := range servingNodes {
 		connection, err := rpc.DialOptions(t.Context(), c.GetNode(name).RPCURL, rpc.WithHTTPClient(c.httpClient))

@@ -61,7 +61,12 @@ func TestFinalPaymentsSurviveMixedStorageFaults(t *testing.T) {
 			t.Parallel()
 			s := &scenario{load: newLoad(startCluster(t, retentionBlocks), seed), random: rand.New(rand.NewPCG(seed, 0))}
 			s.run([]step{
-				{"full disks", s.fillAllDisks}, {"replacements", s.replaceAllProducers}, {"restore", s.restoreOneProducer},
+				{
+					"full disks",
+					s.fillAllDisks,
+				},
+				{"replacements", s.replaceAllProducers},
+				{"restore", s.restoreOneProducer},
 				{"all producers lost", s.restartChain},
 			})
 		})

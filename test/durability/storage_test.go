@@ -136,7 +136,11 @@ func (s *storageScenario) interruptStorage() {
 	s.waitUntilHealthy()
 	requireProgress()
 	for _, name := range producers {
-		require.GreaterOrEqual(s.t, s.getMetric(name, "upload_backlog_seconds"), outageBlockCount*blockInterval.Seconds()-1)
+		require.GreaterOrEqual(
+			s.t,
+			s.getMetric(name, "upload_backlog_seconds"),
+			outageBlockCount*blockInterval.Seconds()-1,
+		)
 		require.Positive(s.t, s.getMetric(name, "storage_failures_total"))
 	}
 	s.server.Restart()

@@ -40,7 +40,8 @@ func registerScrubMetrics(registerer prometheus.Registerer, store *archive.Store
 			Name: "zanzibar_producer_storage_failures_total", Help: "Requests to the object storage that failed.",
 		}, func() float64 { return float64(store.GetStorageStatus().FailureCount) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "zanzibar_producer_storage_corrupt_objects_total", Help: "Reads of an object that was corrupt or lost.",
+			Name: "zanzibar_producer_storage_corrupt_objects_total",
+			Help: "Reads of an object that was corrupt or lost.",
 		}, func() float64 { return float64(store.GetStorageStatus().CorruptObjectCount) }),
 	)
 }

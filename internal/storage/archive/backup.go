@@ -196,7 +196,10 @@ func (s *Store) checkProofsCopied(ctx context.Context, stored history.Coverage, 
 	if !s.proofCopy.isPending.Load() {
 		return nil
 	}
-	return options.refuseOrWarn(errors.New("the certificates and finality signatures are not copied from the peers yet"), false)
+	return options.refuseOrWarn(
+		errors.New("the certificates and finality signatures are not copied from the peers yet"),
+		false,
+	)
 }
 
 func describeLoss(isLost bool) string {

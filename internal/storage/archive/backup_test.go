@@ -214,7 +214,10 @@ func TestBackupOfAGrowingChainEndsAtItsSnapshot(t *testing.T) {
 			contents, err := io.ReadAll(files)
 			require.NoError(t, err)
 			path := filepath.Join(directory, header.Name)
-			require.NoError(t, errors.Join(diskio.CreateDirectory(filepath.Dir(path)), os.WriteFile(path, contents, diskio.FileMode)))
+			require.NoError(
+				t,
+				errors.Join(diskio.CreateDirectory(filepath.Dir(path)), os.WriteFile(path, contents, diskio.FileMode)),
+			)
 		}
 		requireArchiveEndsAt(t, final, directory, 20)
 		restored := startProducer(t, final, Options{Directory: directory, RetentionBlocks: 5})
@@ -294,7 +297,10 @@ func TestBackupWaitsForTheRepairOfACorruptBlock(t *testing.T) {
 	path := t.TempDir()
 	_, err = backup.Restore(t.Context(), &stream, path, wire.Producer(0), final.Network.Genesis)
 	require.NoError(t, err)
-	blocks, err := history.InspectBlocks(filepath.Join(path, "archive", datadir.BlocksName), slog.New(slog.DiscardHandler))
+	blocks, err := history.InspectBlocks(
+		filepath.Join(path, "archive", datadir.BlocksName),
+		slog.New(slog.DiscardHandler),
+	)
 	require.NoError(t, err)
 	for number := uint64(1); number <= 30; number++ {
 		_, err := blocks.ReadBlock(number)

@@ -37,7 +37,11 @@ func (s *Store) queueCertificates(certificates chain.BlockCertificates) {
 }
 
 func (s *Store) writeCertificates(ctx context.Context, written []chain.BlockCertificates) error {
-	if err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.segments.WriteCertificates(written) }); err != nil {
+	if err := diskio.RetryWhileFull(
+		ctx,
+		s.options.Logger,
+		func() error { return s.segments.WriteCertificates(written) },
+	); err != nil {
 		return err
 	}
 	s.mu.Lock()

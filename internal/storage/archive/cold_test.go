@@ -127,7 +127,17 @@ func (b *faultyBucket) newOptions(final *archivetest.Chain, retentionBlocks uint
 
 // startWithExpiredBlocks returns a producer at height 30 whose retention would delete the blocks up to 20.
 func startWithExpiredBlocks(t *testing.T, final *archivetest.Chain, options Options) *testProducer {
-	return startProducer(t, final, options).advance(20).takeSnapshot().restart(options.Remote).advance(30).takeSnapshot()
+	return startProducer(
+		t,
+		final,
+		options,
+	).advance(
+		20,
+	).takeSnapshot().restart(
+		options.Remote,
+	).advance(
+		30,
+	).takeSnapshot()
 }
 
 // waitUntilOffloaded waits until only the storage has the blocks up to 20 and their index.
@@ -301,7 +311,8 @@ func TestNewProducerGetsTheExpiredHistoryFromTheStorage(t *testing.T) {
 		replaced = replaced.restart(nil)
 		archivetest.WaitUntil(t, func() bool {
 			indexed := replaced.index.GetCoverage().Merge(replaced.cold.getIndexedCoverage())
-			return replaced.cold.coldIndex.Load() != nil && indexed.Covers(1, 30) && replaced.index.GetCoverage().Covers(26, 30)
+			return replaced.cold.coldIndex.Load() != nil && indexed.Covers(1, 30) &&
+				replaced.index.GetCoverage().Covers(26, 30)
 		})
 		replaced.checkAllReaders()
 		replaced.stop()
@@ -323,8 +334,14 @@ func TestRestoreFromTheStorageAlone(t *testing.T) {
 			archivetest.CorruptFile(t, bucket.root, "*", "snapshots", "*.snapshot")
 		}
 		path := t.TempDir()
-		height, err := backup.RestoreFromStorage(t.Context(), options.Storage, path, wire.Producer(0), final.Network.Genesis,
-			slog.New(slog.DiscardHandler))
+		height, err := backup.RestoreFromStorage(
+			t.Context(),
+			options.Storage,
+			path,
+			wire.Producer(0),
+			final.Network.Genesis,
+			slog.New(slog.DiscardHandler),
+		)
 		require.NoError(t, err)
 		require.EqualValues(t, 30, height)
 		options.Directory, options.Remote = filepath.Join(path, "archive"), newClient(final, serveNothing(t))

@@ -112,7 +112,10 @@ func (c *coldHistory) indexStoredBlocks(ctx context.Context) (failures error) {
 		c.absent.set(absent.Subtract(offered))
 	}
 	if len(absent) > 0 {
-		failures = errors.Join(failures, fmt.Errorf("the storage lacks the blocks %d to %d", absent[0].First, absent[0].Last))
+		failures = errors.Join(
+			failures,
+			fmt.Errorf("the storage lacks the blocks %d to %d", absent[0].First, absent[0].Last),
+		)
 	}
 	return failures
 }
@@ -205,22 +208,28 @@ func (c *coldHistory) indexBackward(ctx context.Context, blocks history.Range) (
 		return blocks.Last, err
 	}
 	next = blocks.Last
-	visitErr := c.storage.VisitBlocks(ctx, blocks.Last, blocks.First, c.verifier, func(stored *history.SingleBlock) bool {
-		if expected != (common.Hash{}) && stored.Seal.Hash != expected {
-			// A peer that holds the block will replace the object.
-			err = fmt.Errorf("the storage has a block %d of another chain", next)
-			return false
-		}
-		var block *chain.Block
-		if block, err = chain.DecodeBlock(stored.GetEncodedBlock()); err != nil {
-			return false
-		}
-		c.index.Add(block)
-		expected = stored.Parent
-		next--
-		err = c.index.Flush(ctx)
-		return err == nil
-	})
+	visitErr := c.storage.VisitBlocks(
+		ctx,
+		blocks.Last,
+		blocks.First,
+		c.verifier,
+		func(stored *history.SingleBlock) bool {
+			if expected != (common.Hash{}) && stored.Seal.Hash != expected {
+				// A peer that holds the block will replace the object.
+				err = fmt.Errorf("the storage has a block %d of another chain", next)
+				return false
+			}
+			var block *chain.Block
+			if block, err = chain.DecodeBlock(stored.GetEncodedBlock()); err != nil {
+				return false
+			}
+			c.index.Add(block)
+			expected = stored.Parent
+			next--
+			err = c.index.Flush(ctx)
+			return err == nil
+		},
+	)
 	c.state.Progress.Notify()
 	return next, cmp.Or(err, visitErr)
 }
@@ -276,14 +285,20 @@ func (c *coldHistory) checkOnChain(ctx context.Context, seal *chain.Entry) error
 	var err error
 	isDecided, isSame := isAnchored()
 	if !isDecided {
-		err = c.storage.VisitBlocks(ctx, seal.Block+1, math.MaxUint64, c.verifier, func(block *history.SingleBlock) bool {
-			isDecided, isSame = true, false
-			if block.Parent == current.Hash {
-				current = block.Seal
-				isDecided, isSame = isAnchored()
-			}
-			return !isDecided
-		})
+		err = c.storage.VisitBlocks(
+			ctx,
+			seal.Block+1,
+			math.MaxUint64,
+			c.verifier,
+			func(block *history.SingleBlock) bool {
+				isDecided, isSame = true, false
+				if block.Parent == current.Hash {
+					current = block.Seal
+					isDecided, isSame = isAnchored()
+				}
+				return !isDecided
+			},
+		)
 	}
 	if err != nil || !isSame {
 		return fmt.Errorf("block %d of the storage is not linked to this chain: %s", seal.Block,

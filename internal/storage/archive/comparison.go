@@ -163,7 +163,11 @@ func (s *Store) ConfirmChain(ctx context.Context) error {
 			return nil
 		}
 		if attempt == 0 {
-			s.options.Logger.Warn("waiting for a running producer, or all peers, to confirm the restored chain", "block", own.Number)
+			s.options.Logger.Warn(
+				"waiting for a running producer, or all peers, to confirm the restored chain",
+				"block",
+				own.Number,
+			)
 		}
 		if err := ctxtime.Sleep(ctx, comparisonRetryInterval); err != nil {
 			return err

@@ -43,7 +43,10 @@ func requireFinality(t *testing.T, c *archivetest.Chain, reader archiveapi.Reade
 
 func (p *testProducer) waitForFinalityCertificates(last uint64) {
 	archivetest.WaitUntil(p.t, func() bool {
-		return !slices.ContainsFunc(p.segments.ReadFinality(history.Range{First: 1, Last: last}), archiveclient.IsIncomplete)
+		return !slices.ContainsFunc(
+			p.segments.ReadFinality(history.Range{First: 1, Last: last}),
+			archiveclient.IsIncomplete,
+		)
 	})
 }
 
@@ -108,7 +111,15 @@ func TestRestoredProducerProvesBlocksThatNoPeerCanSign(t *testing.T) {
 	// As if the chain had grown during the backup, also into the next file.
 	distant := summarizeBlock(built, 6)
 	distant.Number = 5000
-	require.NoError(t, producer.segments.WriteFinality([]chain.FinalityCertificate{built.Network.SignFinality(summarizeBlock(built, 6), 0, 1), built.Network.SignFinality(distant, 0, 1)}))
+	require.NoError(
+		t,
+		producer.segments.WriteFinality(
+			[]chain.FinalityCertificate{
+				built.Network.SignFinality(summarizeBlock(built, 6), 0, 1),
+				built.Network.SignFinality(distant, 0, 1),
+			},
+		),
+	)
 	var stream bytes.Buffer
 	require.NoError(t, producer.WriteBackup(t.Context(), &stream, producer, BackupOptions{}))
 
@@ -119,7 +130,13 @@ func TestRestoredProducerProvesBlocksThatNoPeerCanSign(t *testing.T) {
 	for number := uint64(1); number <= 5; number++ {
 		requireFinality(t, built, restored, number, 0, 1)
 	}
-	require.False(t, slices.ContainsFunc(restored.segments.ReadFinality(history.Range{First: 6, Last: distant.Number}), chain.FinalityCertificate.IsComplete))
+	require.False(
+		t,
+		slices.ContainsFunc(
+			restored.segments.ReadFinality(history.Range{First: 6, Last: distant.Number}),
+			chain.FinalityCertificate.IsComplete,
+		),
+	)
 }
 
 func TestFinalityRequestForABadRangeIsRefused(t *testing.T) {

@@ -71,8 +71,9 @@ func findFloorAfterGaps(stored, expired history.Coverage) uint64 {
 	return expired.Subtract(stored).GetHeight() + 1
 }
 
-// recordDeletedFloor updates deletedFloor and the manifest. The floor rises when expired blocks are deleted, and falls when they are
-// fetched again. It follows the deletion, which a full disk needs first. One goroutine calls it at a time.
+// recordDeletedFloor updates deletedFloor and the manifest. The floor rises when expired blocks are deleted, and falls
+// when they are fetched again. It follows the deletion, which a full disk needs first. One goroutine calls it at a
+// time.
 func (s *Store) recordDeletedFloor() error {
 	// The pruned index may have a surplus above the height, and a block that does not exist yet has not expired.
 	last := min(max(s.deletedFloor.Load(), s.getRetentionFloor(), s.getPeerFloor())-1, s.state.Height.Load())

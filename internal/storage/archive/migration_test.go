@@ -84,7 +84,10 @@ func downgradeArchive(t *testing.T, final *archivetest.Chain, directory string) 
 		contents = append(contents, slot...)
 	}
 	path := filepath.Join(directory, earlierCertificatesName, "000000000000-000000004095.certificates")
-	require.NoError(t, errors.Join(diskio.CreateDirectory(filepath.Dir(path)), os.WriteFile(path, contents, diskio.FileMode)))
+	require.NoError(
+		t,
+		errors.Join(diskio.CreateDirectory(filepath.Dir(path)), os.WriteFile(path, contents, diskio.FileMode)),
+	)
 	for _, name := range []string{history.ManifestName, history.TailName} {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
 	}
@@ -103,7 +106,12 @@ type earlierBackupWriter struct {
 	checksum hash.Hash32
 }
 
-func newEarlierBackupWriter(t *testing.T, output io.Writer, final *archivetest.Chain, height uint64) earlierBackupWriter {
+func newEarlierBackupWriter(
+	t *testing.T,
+	output io.Writer,
+	final *archivetest.Chain,
+	height uint64,
+) earlierBackupWriter {
 	writer := earlierBackupWriter{t, tar.NewWriter(output), crc32.NewIEEE()}
 	writer.addFile("manifest.json", fmt.Appendf(nil, `{"formatVersion": 2, "genesisHash": "%s", "height": %d}`,
 		final.Network.Genesis.ComputeHash(), height))
@@ -146,7 +154,11 @@ func TestSurplusBelowTheNewestBlockIsRepaired(t *testing.T) {
 				runWithoutRepair(t, final, Options{Directory: directory}, func(earlier *testProducer) { earlier.advance(height) })
 				// The certificates that the surplus displaced are lost, unless a peer has them.
 				peer := startProducer(t, final, Options{}).advance(height)
-				producer := startProducer(t, final, Options{Directory: directory, Remote: newClient(final, peer.endpoint)})
+				producer := startProducer(
+					t,
+					final,
+					Options{Directory: directory, Remote: newClient(final, peer.endpoint)},
+				)
 				producer.waitUntilComplete()
 				require.NoError(t, producer.copyBetterCertificates(t.Context(), producer.load.NewScrubPacer(1)))
 				producer.stop()
@@ -195,7 +207,14 @@ func TestCertificatesOfStoredEntriesAreNoSurplus(t *testing.T) {
 	entries, _, err := entrystore.Open(options.EntriesDirectory, entrystore.Options{SegmentBytes: 64 << 10})
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(entries.Write(open.Entries, nil), entries.Close()))
-	held, err := restoreProducer(t, final, options, StoredEntries{Entries: open.Entries}).segments.ReadCertificates(open.Number())
+	held, err := restoreProducer(
+		t,
+		final,
+		options,
+		StoredEntries{Entries: open.Entries},
+	).segments.ReadCertificates(
+		open.Number(),
+	)
 	require.NoError(t, err)
 	require.Equal(t, final.Certificates[open.Number()], held.Attached)
 }

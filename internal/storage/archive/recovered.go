@@ -33,7 +33,8 @@ type RecoveredChain struct {
 func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) error {
 	err := s.manifest.Update(func(manifest *history.Manifest) {
 		manifest.LacksProofs = true
-		// A block counts as pruned only once every peer says so. Without this, two empty disks would wait for each other.
+		// A block counts as pruned only once every peer says so. Without this, two empty disks would wait for each
+		// other.
 		if s.IsEmpty() {
 			manifest.Floor = recovered.OldestBlock
 		}

@@ -37,7 +37,11 @@ func (s *Store) setLacksProofs(lacksProofs bool) error {
 
 func (s *Store) markIncomplete() {
 	if err := s.setLacksProofs(true); err != nil {
-		s.options.Logger.Error("the history is not marked as incomplete yet; a restart may forget that it is", "error", err)
+		s.options.Logger.Error(
+			"the history is not marked as incomplete yet; a restart may forget that it is",
+			"error",
+			err,
+		)
 	}
 }
 

@@ -52,7 +52,13 @@ func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
 			producer = producer.restart(nil)
 			producer.waitUntilComplete()
 			require.False(t, producer.manifest.Get().LacksProofs)
-			require.False(t, slices.ContainsFunc(producer.segments.ReadFinality(history.Range{First: 21, Last: 30}), archiveclient.IsIncomplete))
+			require.False(
+				t,
+				slices.ContainsFunc(
+					producer.segments.ReadFinality(history.Range{First: 21, Last: 30}),
+					archiveclient.IsIncomplete,
+				),
+			)
 			final.CheckReader(t, producer, 21, 30)
 			checkPrunedAnswers(t, final, producer, 21, 30)
 		})
@@ -131,7 +137,11 @@ func TestDeletedDirectoriesAreCreatedAgain(t *testing.T) {
 }
 
 // startWithoutProofsInSegments returns an endpoint that answers as peer, but whose segments have no proofs.
-func startWithoutProofsInSegments(t *testing.T, final *archivetest.Chain, peer archiveapi.Endpoint) archiveapi.Endpoint {
+func startWithoutProofsInSegments(
+	t *testing.T,
+	final *archivetest.Chain,
+	peer archiveapi.Endpoint,
+) archiveapi.Endpoint {
 	uncertified := *final
 	uncertified.Certificates = nil
 	source := startProducer(t, &uncertified, Options{}).advance(uint64(len(final.Blocks) - 1))

@@ -38,7 +38,11 @@ func omitCount(check scrub.Check) scrub.Check {
 
 // scrubAfterPause is one run of the background scrub.
 func (s *Store) scrubAfterPause(ctx context.Context, source archiveapi.SnapshotSource) error {
-	return s.scrubber.RunBackgroundPass(ctx, s.options.scrubPause, s.load.NewScrubPacer(scrubDutyCycle), s.listScrubChecks(source)...)
+	return s.scrubber.RunBackgroundPass(
+		ctx,
+		s.options.scrubPause,
+		s.load.NewScrubPacer(scrubDutyCycle),
+		s.listScrubChecks(source)...)
 }
 
 // listScrubChecks returns a check for every kind of file. The repair is that of data which was never there:

@@ -57,7 +57,13 @@ func TestScrubRestoresEveryByteWithoutARead(t *testing.T) {
 		for subdirectory, pattern := range map[string]string{datadir.BlocksName: "*.segment", datadir.IndexName: "*.index", datadir.SnapshotsName: "*.snapshot"} {
 			t.Run(damageName+" "+subdirectory, func(t *testing.T) {
 				t.Parallel()
-				producer := startProducer(t, final, Options{scrubPause: time.Millisecond, sealDelay: time.Millisecond}).advance(140).takeSnapshot()
+				producer := startProducer(
+					t,
+					final,
+					Options{scrubPause: time.Millisecond, sealDelay: time.Millisecond},
+				).advance(
+					140,
+				).takeSnapshot()
 				archivetest.WaitUntil(t, func() bool { return len(producer.index.GetDurableCoverage()) > 0 })
 				producer = producer.restart(newClient(final, peer.endpoint))
 				producer.waitUntilComplete()

@@ -120,7 +120,10 @@ func (s *Store) importSegment(ctx context.Context, blocks history.Range, write f
 
 // completeFinality returns the certificate of a final block from the valid ones of signatures and from those that the
 // producer has, or the zero value if they are too few. It keeps them as votes then.
-func (s *Store) completeFinality(block chain.BlockSummary, signatures []chain.FinalitySignature) chain.FinalityCertificate {
+func (s *Store) completeFinality(
+	block chain.BlockSummary,
+	signatures []chain.FinalitySignature,
+) chain.FinalityCertificate {
 	certificate := chain.FinalityCertificate{Block: block}.Merge(signatures, s.verifier)
 	if !certificate.IsComplete() && s.options.Signer != nil {
 		s.addDownloadedSignatures(certificate)

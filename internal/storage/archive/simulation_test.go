@@ -71,10 +71,17 @@ func TestSimulatedDiskFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &diskSimulation{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), chain: final, confirmedProofs: map[uint64]history.BlockProofs{},
+				t:               t,
+				random:          rand.New(rand.NewPCG(seed, 0)),
+				chain:           final,
+				confirmedProofs: map[uint64]history.BlockProofs{},
 				options: Options{
-					Genesis: final.Network.Genesis, GenesisAccountsFile: final.AccountsFile, Signer: final.Network.Producers[0],
-					Logger: slog.New(slog.DiscardHandler), RetentionBlocks: seed % 2 * simulatedRetention, sealDelay: 1,
+					Genesis:             final.Network.Genesis,
+					GenesisAccountsFile: final.AccountsFile,
+					Signer:              final.Network.Producers[0],
+					Logger:              slog.New(slog.DiscardHandler),
+					RetentionBlocks:     seed % 2 * simulatedRetention,
+					sealDelay:           1,
 				},
 			}
 			t.Cleanup(func() {

@@ -311,7 +311,11 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 	}
 	for _, lane := range history.MergeLanes {
 		group.Go(func() error {
-			s.state.RepeatTask(groupCtx, "merge", func(ctx context.Context) error { return s.mergeIndexFiles(ctx, lane) })
+			s.state.RepeatTask(
+				groupCtx,
+				"merge",
+				func(ctx context.Context) error { return s.mergeIndexFiles(ctx, lane) },
+			)
 			return nil
 		})
 	}

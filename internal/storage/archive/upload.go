@@ -5,18 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -34,104 +30,7 @@ const (
 	maxComparedBytes = 256 << 20
 	// uploadSavePeriod is the least time between two writes of the progress to the manifest.
 	uploadSavePeriod = 10 * time.Second
-	// A snapshot is uploaded once the stored one is snapshotUploadPeriod older, and snapshotUploadStagger more for each
-	// producer of a lower index. snapshotCheckPeriod is the pause between two checks.
-	snapshotUploadPeriod  = 10 * time.Minute
-	snapshotUploadStagger = time.Minute
-	snapshotCheckPeriod   = 10 * time.Second
 )
-
-// blockSet is a history.Coverage that is safe for concurrent use.
-type blockSet struct {
-	mutex    sync.Mutex
-	coverage history.Coverage
-}
-
-func (b *blockSet) get() history.Coverage {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.coverage
-}
-
-func (b *blockSet) add(added history.Coverage) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.coverage = b.coverage.Merge(added)
-}
-
-func (b *blockSet) set(replacement history.Coverage) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.coverage = replacement
-}
-
-// coldHistory is a producer's use of the object storage. Its tasks read the block files, so no failure or delay of the
-// storage reaches the writer. A block passes three of them:
-//
-//  1. uploadNewBlocks stores it within seconds. The producers take turns, and stand in for each other.
-//  2. checkOlderBlocks looks at it again after the upload window, which also catches up after an outage.
-//  3. verifyExpiredBlocks reads it back just before the retention deletes it, on every producer.
-//
-// Each of them uploads the block again if the object is absent, corrupt, or lacks a proof.
-type coldHistory struct {
-	*Store
-	storage *coldstore.Store
-	// ctx ends with Run, or at Close. It belongs to the requests that have no other.
-	ctx    context.Context
-	cancel context.CancelFunc
-
-	// uploaded, checked and verified hold the blocks that have passed each of the three tasks.
-	uploaded, checked, verified blockSet
-	// storedAt belongs to uploadNewBlocks, and savedAt to checkOlderBlocks.
-	storedAt       map[uint64]time.Time
-	savedAt        time.Time
-	comparedMemory *semaphore.Weighted
-
-	// coldIndex is nil until its files have been read.
-	coldIndex atomic.Pointer[history.Index]
-	// absent holds the pruned blocks that neither the storage nor a peer has.
-	absent blockSet
-	// linked holds blocks of earlier generations whose objects are known to be of this chain.
-	linked blockSet
-	cache  *coldCache
-}
-
-func newColdHistory(store *Store) *coldHistory {
-	cold := &coldHistory{
-		Store: store, storage: store.options.Storage, storedAt: map[uint64]time.Time{},
-		comparedMemory: semaphore.NewWeighted(maxComparedBytes), cache: newColdCache(),
-	}
-	cold.ctx, cold.cancel = context.WithCancel(context.Background())
-	cold.checked.set(cold.getProgress().Checked)
-	return cold
-}
-
-// getProgress returns what the manifest has of this storage. That of another URL does not count.
-func (c *coldHistory) getProgress() history.StorageProgress {
-	if saved := c.manifest.Get().Storage; saved.ID == c.storage.GetID() {
-		return saved
-	}
-	return history.StorageProgress{ID: c.storage.GetID()}
-}
-
-func (c *coldHistory) saveProgress() error {
-	return c.manifest.Update(func(manifest *history.Manifest) {
-		manifest.Storage = history.StorageProgress{
-			ID: c.storage.GetID(), Checked: c.checked.get(), Indexed: c.getIndexedCoverage(),
-		}
-	})
-}
-
-func (c *coldHistory) listTasks() map[string]func(context.Context) error {
-	tasks := map[string]func(context.Context) error{
-		"upload": c.uploadNewBlocks, "check uploads": c.checkOlderBlocks, "verify uploads": c.verifyExpiredBlocks,
-		"upload snapshot": c.uploadSnapshot, "upload index": c.moveExpiredIndex, "index storage": c.indexStoredBlocks,
-	}
-	for number, lane := range history.MergeLanes {
-		tasks[fmt.Sprint("merge in storage ", number)] = func(ctx context.Context) error { return c.mergeFiles(ctx, lane) }
-	}
-	return tasks
-}
 
 // isOwnTurn reports whether this producer is the first to upload a block.
 func (c *coldHistory) isOwnTurn(number uint64) bool {
@@ -151,7 +50,12 @@ func listFirstBlocks(blocks history.Coverage) (numbers []uint64) {
 
 // runRound calls ensureStored for each of numbers, and adds those that succeed to done. It starts no more once the
 // storage is unreachable.
-func (c *coldHistory) runRound(ctx context.Context, numbers []uint64, readsBack func(uint64) bool, done *blockSet) error {
+func (c *coldHistory) runRound(
+	ctx context.Context,
+	numbers []uint64,
+	readsBack func(uint64) bool,
+	done *blockSet,
+) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentUploads)
 	var isUnreachable atomic.Bool
@@ -333,68 +237,14 @@ func (c *coldHistory) planReplacement(
 // producer on a replaced chain overwrites nothing.
 func (c *coldHistory) keepReplacedBlock(ctx context.Context, stored *history.SingleBlock) error {
 	if generation := chain.GetGeneration(stored.Seal.Epoch); generation >= c.GetGeneration() {
-		return c.storage.ReportCorruption(fmt.Errorf("it has another block %d, of generation %d", stored.Seal.Block, generation))
+		return c.storage.ReportCorruption(
+			fmt.Errorf("it has another block %d, of generation %d", stored.Seal.Block, generation),
+		)
 	}
-	c.options.Logger.Warn("replacing a block of an earlier generation in the object storage", "block", stored.Seal.Block)
+	c.options.Logger.Warn(
+		"replacing a block of an earlier generation in the object storage",
+		"block",
+		stored.Seal.Block,
+	)
 	return c.storage.KeepReplaced(ctx, stored)
-}
-
-// uploadSnapshot stores the genesis accounts, and the newest local snapshot if it is due.
-func (c *coldHistory) uploadSnapshot(ctx context.Context) error {
-	stored, err := c.storage.ListSnapshots(ctx)
-	if err != nil {
-		return err
-	}
-	limitWriter := func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) }
-	if !slices.Contains(stored, coldstore.SnapshotID{}) {
-		err = c.storage.PutSnapshot(ctx, c.options.GenesisAccountsFile, limitWriter)
-	}
-	if seal, sealErr := c.state.ReadSnapshotSeal(); sealErr == nil && c.isSnapshotDue(seal, stored) {
-		err = errors.Join(err, c.storage.PutSnapshot(ctx, c.state.GetSnapshotPath(seal.Block), limitWriter))
-	}
-	if err != nil {
-		return err
-	}
-	return ctxtime.Sleep(ctx, cmp.Or(c.options.snapshotCheckPeriod, snapshotCheckPeriod))
-}
-
-func (c *coldHistory) isSnapshotDue(seal *chain.Entry, stored []coldstore.SnapshotID) bool {
-	// A recovery reads the history up to a snapshot from the storage.
-	if c.listPendingBlocks().Covers(seal.Block, seal.Block) {
-		return false
-	}
-	// The first is due at once, because the blocks before it may have been pruned before the storage was configured.
-	if len(stored) == 0 || stored[0].Height == 0 {
-		return true
-	}
-	period := snapshotUploadPeriod + time.Duration(c.options.ProducerIndex)*snapshotUploadStagger
-	due := stored[0]
-	due.Height += uint64(period / c.options.Genesis.Interval())
-	return due.Compare(coldstore.SnapshotID{Generation: chain.GetGeneration(seal.Epoch), Height: seal.Block}) <= 0
-}
-
-// StorageStatus describes the health of the object storage, as one producer sees it.
-type StorageStatus struct {
-	// Backlog is the time in which the chain has sealed the stored blocks that are not known to be uploaded.
-	Backlog time.Duration
-	// The counts are since Open.
-	FailureCount, CorruptObjectCount uint64
-}
-
-// GetStorageStatus returns the zero value without Options.Storage. It does not wait for the storage.
-func (s *Store) GetStorageStatus() StorageStatus {
-	cold := s.cold
-	if cold == nil {
-		return StorageStatus{}
-	}
-	pending := cold.listPendingBlocks()
-	blockCount := pending.GetHeight() - pending.CountMissing(1, pending.GetHeight())
-	status := StorageStatus{
-		Backlog:      time.Duration(blockCount) * s.options.Genesis.Interval(),
-		FailureCount: cold.storage.CountFailures(), CorruptObjectCount: cold.storage.CountCorruptObjects(),
-	}
-	if index := cold.coldIndex.Load(); index != nil {
-		status.CorruptObjectCount += index.CountDamagedFiles()
-	}
-	return status
 }

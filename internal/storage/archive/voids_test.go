@@ -59,7 +59,11 @@ func TestReplacedProducerReportsVoidsAloneBeforeItsBackfill(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 600)
 	var isPeerDown atomic.Bool
-	peer := startFilter(t, startProducer(t, final, Options{}).advance(590), func(method string) bool { return method != archiveapi.SegmentMethod && !isPeerDown.Load() })
+	peer := startFilter(
+		t,
+		startProducer(t, final, Options{}).advance(590),
+		func(method string) bool { return method != archiveapi.SegmentMethod && !isPeerDown.Load() },
+	)
 	producer := startProducer(t, final, Options{Remote: newClient(final, peer)})
 	isPeerDown.Store(true)
 	producer.advance(600)

@@ -66,7 +66,12 @@ func (s *Store) ReadBlock(ctx context.Context, number uint64, verifier *chain.Ve
 	block, err := history.ParseSingleBlock(contents, number)
 	if err == nil && verifier != nil {
 		finality := &block.Proofs.Finality
-		*finality = chain.FinalityCertificate{Block: chain.SummarizeBlock(block.Seal)}.Merge(finality.Signatures, verifier)
+		*finality = chain.FinalityCertificate{
+			Block: chain.SummarizeBlock(block.Seal),
+		}.Merge(
+			finality.Signatures,
+			verifier,
+		)
 		if !finality.IsComplete() && !verifier.VerifyEntry(block.Seal) {
 			err = errors.New("it has no valid signature")
 		}

@@ -79,10 +79,14 @@ func (s *Store) PutSnapshot(ctx context.Context, filePath string, limitWriter fu
 		return err
 	}
 	id := SnapshotID{chain.GetGeneration(seal.Epoch), seal.Block}
-	err = s.put(ctx, s.getSnapshotKey(id), objectstore.Upload{ByteCount: info.Size(), Write: func(output io.Writer) error {
-		_, err := io.Copy(limitWriter(output), file)
-		return err
-	}})
+	err = s.put(
+		ctx,
+		s.getSnapshotKey(id),
+		objectstore.Upload{ByteCount: info.Size(), Write: func(output io.Writer) error {
+			_, err := io.Copy(limitWriter(output), file)
+			return err
+		}},
+	)
 	if err != nil {
 		return err
 	}

@@ -168,7 +168,11 @@ func (s *Store) read(ctx context.Context, key string, offset, byteCount, maxByte
 }
 
 // list returns up to maxCount objects below directory whose keys follow after.
-func (s *Store) list(ctx context.Context, directory, after string, maxCount int) (objects []objectstore.Object, _ error) {
+func (s *Store) list(
+	ctx context.Context,
+	directory, after string,
+	maxCount int,
+) (objects []objectstore.Object, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for object, err := range s.bucket.List(ctx, path.Join(s.root, directory), after) {

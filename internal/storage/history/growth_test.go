@@ -109,7 +109,10 @@ func (m *growthModel) runThrough(lastBlock uint64) {
 		for m.runs[0][0].blocks.Last < floor && !m.runs[0][0].isClaimed.Load() {
 			// A condensed file keeps both items of each hash, and about a quarter of those of the addresses.
 			taken := m.runs[0][0]
-			m.runs[1] = append(m.runs[1], &run{blocks: taken.blocks, itemCount: taken.itemCount * 5 / 8, file: os.Stdin})
+			m.runs[1] = append(
+				m.runs[1],
+				&run{blocks: taken.blocks, itemCount: taken.itemCount * 5 / 8, file: os.Stdin},
+			)
 			m.runs[0] = m.runs[0][1:]
 		}
 		m.worstPageCount = max(m.worstPageCount, m.countPages())
@@ -132,7 +135,10 @@ func TestLookupReadsFewPagesAtEveryMomentOfYears(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			model := growthModel{itemsPerBlock: itemsPerTransfer * test.paymentRate, retentionBlocks: test.retentionBlocks}
+			model := growthModel{
+				itemsPerBlock:   itemsPerTransfer * test.paymentRate,
+				retentionBlocks: test.retentionBlocks,
+			}
 			model.runThrough(test.dayCount * secondsPerDay)
 			t.Logf("at worst %d pages, and %d at the end; merges rewrite an item %.1f times",
 				model.worstPageCount, model.countPages(), float64(model.mergedCount)/float64(model.flushedCount))

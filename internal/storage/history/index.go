@@ -167,7 +167,11 @@ func (x *Index) Flush(ctx context.Context) error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
 	for inputs := x.chooseFlush(); inputs != nil; inputs = x.chooseFlush() {
-		err := diskio.RetryWhileFull(ctx, x.logger, func() error { return x.replaceRuns(ctx, inputs, x.load.flushLimiter) })
+		err := diskio.RetryWhileFull(
+			ctx,
+			x.logger,
+			func() error { return x.replaceRuns(ctx, inputs, x.load.flushLimiter) },
+		)
 		if err != nil {
 			return fmt.Errorf("flush the index: %w", err)
 		}

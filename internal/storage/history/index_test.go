@@ -213,3 +213,14 @@ func TestAssetsAndEventAddressesAreIndexed(t *testing.T) {
 		require.Equal(t, first >= 1 && first <= 5, IsIndexedUnder(payment, common.Address{first}), first)
 	}
 }
+
+func TestIntentIDIsIndexedLikeAHash(t *testing.T) {
+	payment := &chain.Payment{Hash: common.Hash{1, 31: 9}, Effects: &effects.Effects{IntentID: common.Hash{2, 31: 8}}}
+	var builder itemBuilder
+	builder.addPayment(payment, 7)
+	for _, hash := range []common.Hash{payment.Hash, payment.Effects.IntentID} {
+		require.Contains(t, builder.starts, item{GetPaymentKey(hash), 7})
+		require.Contains(t, builder.ends, item{getSuffixKey(hash), 7})
+	}
+	require.Len(t, builder.addresses, 1, "the sender and the fee payer are one address")
+}

@@ -41,7 +41,7 @@ func GetAddressKey(address common.Address) Key {
 }
 
 // addressKeyCache is a direct-mapped cache of GetAddressKey, which spares the hash for busy addresses.
-type addressKeyCache [1 << 14]struct {
+type addressKeyCache [1 << 12]struct {
 	address common.Address
 	// key is 0 in an empty slot, which is no key of addressKind.
 	key Key
@@ -49,7 +49,9 @@ type addressKeyCache [1 << 14]struct {
 
 func (c *addressKeyCache) getKey(address *common.Address) Key {
 	cached := &c[int(binary.BigEndian.Uint16(address[common.AddressLength-2:]))%len(c)]
-	if cached.key == 0 || cached.address != *address {
+	// The compiler would call a function to compare 20 bytes.
+	isCached := [16]byte(cached.address[:]) == [16]byte(address[:]) && [4]byte(cached.address[16:]) == [4]byte(address[16:])
+	if cached.key == 0 || !isCached {
 		cached.address, cached.key = *address, GetAddressKey(*address)
 	}
 	return cached.key
@@ -94,7 +96,8 @@ func compareItems(a, b item) int {
 type itemBuilder struct {
 	addressKeys addressKeyCache
 	sorter      itemSorter
-	unsorted    []item
+	// starts, addresses and ends hold the unsorted items of the payments, by kind.
+	starts, addresses, ends []item
 }
 
 var itemBuilders = sync.Pool{New: func() any { return new(itemBuilder) }}
@@ -102,34 +105,63 @@ var itemBuilders = sync.Pool{New: func() any { return new(itemBuilder) }}
 // itemsPerTransfer is the number of items of a plain transfer.
 const itemsPerTransfer = 4
 
+func (b *itemBuilder) addHash(hash *common.Hash, slot uint64) {
+	b.starts = append(b.starts, item{GetPaymentKey(*hash), slot})
+	b.ends = append(b.ends, item{getSuffixKey(*hash), slot})
+}
+
+func (b *itemBuilder) addPayment(payment *chain.Payment, slot uint64) {
+	b.addHash(&payment.Hash, slot)
+	if payment.Effects == nil {
+		b.addresses = append(b.addresses, item{b.addressKeys.getKey(&payment.Sender), slot})
+		if receiver := b.addressKeys.getKey(&payment.To); receiver != b.addresses[len(b.addresses)-1].key {
+			b.addresses = append(b.addresses, item{receiver, slot})
+		}
+		return
+	}
+	if intentID, hasIntentID := payment.GetIntentID(); hasIntentID {
+		b.addHash(&intentID, slot)
+	}
+	start := len(b.addresses)
+	for address := range listIndexedAddresses(payment) {
+		b.addresses = append(b.addresses, item{b.addressKeys.getKey(&address), slot})
+	}
+	slices.SortFunc(b.addresses[start:], compareItems)
+	b.addresses = b.addresses[:start+len(slices.Compact(b.addresses[start:]))]
+}
+
+// appendSorted overwrites unsorted. items has the capacity for it.
+func (b *itemBuilder) appendSorted(items, unsorted []item) []item {
+	start := len(items)
+	items = items[:start+len(unsorted)]
+	b.sorter.sortInto(items[start:], unsorted)
+	return items
+}
+
 // buildItems returns the items of block, in order.
 func buildItems(block *chain.Block) []item {
 	builder := itemBuilders.Get().(*itemBuilder)
 	defer itemBuilders.Put(builder)
 	seal := block.SealEntry()
+	builder.starts = slices.Grow(builder.starts[:0], int(seal.Count))
+	builder.addresses = slices.Grow(builder.addresses[:0], 2*int(seal.Count))
+	builder.ends = slices.Grow(builder.ends[:0], int(seal.Count))
 	blockSlot := packSlot(chain.Slot{Block: seal.Block})
-	items := slices.Grow(builder.unsorted[:0], itemsPerTransfer*(int(seal.Count)+1))
-	items = append(items, item{GetBlockKey(seal.Seal().BlockHash), blockSlot})
+	for index, payment := range block.ScanPayments() {
+		builder.addPayment(payment, blockSlot+uint64(index))
+	}
+	ofBlock := []item{{GetBlockKey(seal.Seal().BlockHash), blockSlot}}
 	if mark, isMarked := chain.GetVoidMark(seal.Seal().Header); isMarked {
-		items = append(items, item{VoidKey, packSlot(mark)})
+		ofBlock = append(ofBlock, item{VoidKey, packSlot(mark)})
 	}
 	if seal.Count > 0 {
-		items = append(items, item{hasSuffixesKey, blockSlot})
+		ofBlock = append(ofBlock, item{hasSuffixesKey, blockSlot})
 	}
-	for index, payment := range block.ScanPayments() {
-		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
-		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot})
-		if intentID, hasIntentID := payment.GetIntentID(); hasIntentID {
-			items = append(items, item{GetPaymentKey(intentID), slot}, item{getSuffixKey(intentID), slot})
-		}
-		for address := range listIndexedAddresses(payment) {
-			items = append(items, item{builder.addressKeys.getKey(&address), slot})
-		}
+	items := make([]item, 0, len(builder.starts)+len(builder.addresses)+len(ofBlock)+len(builder.ends))
+	for _, kind := range [][]item{builder.starts, builder.addresses, ofBlock, builder.ends} {
+		items = builder.appendSorted(items, kind)
 	}
-	builder.unsorted = items
-	sorted := make([]item, len(items))
-	builder.sorter.sortInto(sorted, items)
-	return slices.Compact(sorted)
+	return items
 }
 
 // listIndexedAddresses yields the parties of payment, its assets, and the addresses of its events. Some may repeat.

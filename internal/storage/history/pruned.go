@@ -80,7 +80,7 @@ func condenseRuns(output io.Writer, inputs []*run, blocks Range, isInputCondense
 func (x *Index) addRuns(ctx context.Context, inputs []*run, blocks Range, isInputCondensed bool) error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
-	for gap, hasGap := x.GetCoverage().FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = x.GetCoverage().FindGap(gap.Last+1, blocks.Last) {
+	for _, gap := range (Coverage{blocks}).Subtract(x.GetCoverage()) {
 		err := x.writeRun(ctx, gap, inputs, x.load.flushLimiter, func(output io.Writer) error {
 			if x.isCondensed {
 				return condenseRuns(output, inputs, gap, isInputCondensed)

@@ -8,7 +8,8 @@ import (
 	"slices"
 )
 
-// RemoveBlocks durably deletes the items of blocks, which leaves a gap in the coverage. It must not run concurrently with a merge or TakeRuns.
+// RemoveBlocks durably deletes the items of blocks, which leaves a gap in the coverage. It must not run concurrently
+// with a merge or TakeRuns.
 func (x *Index) RemoveBlocks(ctx context.Context, blocks Range) error {
 	for _, input := range x.listRuns() {
 		if blocks.overlapsRun(input) {

@@ -84,7 +84,14 @@ func TestSalvageSkipsABlockWithoutAValidSignature(t *testing.T) {
 	decoded, _ := decodeLeadingBlock(forged)
 	require.NotNil(t, decoded)
 	store := openBlocks(t, t.TempDir())
-	require.NoError(t, store.salvageBlocks(append(forged, chain.MustEncodeRLP(blocks[3])...), 1, newCertifiedOptions(t, blocks[2:]...)))
+	require.NoError(
+		t,
+		store.salvageBlocks(
+			append(forged, chain.MustEncodeRLP(blocks[3])...),
+			1,
+			newCertifiedOptions(t, blocks[2:]...),
+		),
+	)
 	require.Equal(t, Coverage{{3, 3}}, store.GetCoverage())
 }
 

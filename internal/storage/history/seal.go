@@ -58,7 +58,12 @@ func (s *Segments) listUnsettledFiles() (files []*blockFile) {
 	s.blocks.mu.RLock()
 	defer s.blocks.mu.RUnlock()
 	for _, source := range s.blocks.mu.files {
-		hasLateProofs := inTail.CountMissing(source.blocks.First, source.blocks.Last) < uint64(source.blocks.countBlocks())
+		hasLateProofs := inTail.CountMissing(
+			source.blocks.First,
+			source.blocks.Last,
+		) < uint64(
+			source.blocks.countBlocks(),
+		)
 		if source.offsets == nil && (!source.isSealed || source.isDamaged() || hasLateProofs) {
 			files = append(files, source)
 		}

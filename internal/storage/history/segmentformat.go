@@ -150,7 +150,11 @@ func VerifySegment(
 		seal := block.SealEntry()
 		isLinked := previous == nil || block.Entries[0].Parent == previous.Hash
 		if !isLinked || seal.Block != record.number || seal.Seal().BlockHash != record.hash {
-			return fmt.Errorf("%w: block %d does not match its header or the block before it", errCorrupt, record.number)
+			return fmt.Errorf(
+				"%w: block %d does not match its header or the block before it",
+				errCorrupt,
+				record.number,
+			)
 		}
 		if err := visit(block, section[index].OmitForeign(block)); err != nil {
 			return err

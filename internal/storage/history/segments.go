@@ -141,7 +141,11 @@ func (b *Blocks) readSealedProofs(blocks Range) (proofs []BlockProofs, failures 
 		b.markLost(source)
 	}
 	for index, source := range sources {
-		failures = errors.Join(failures, b.mergeSealedProofs(proofs, blocks, source, files[index]), files[index].Close())
+		failures = errors.Join(
+			failures,
+			b.mergeSealedProofs(proofs, blocks, source, files[index]),
+			files[index].Close(),
+		)
 	}
 	return proofs, failures
 }

@@ -8,6 +8,9 @@ import (
 const (
 	// maxBucketBits keeps the counts and the write positions of one pass in the CPU's cache.
 	maxBucketBits = 12
+	// More than maxSinglePassCount items are first split into buckets of at most about secondPassCount.
+	maxSinglePassCount = 8192
+	secondPassCount    = 1024
 	// maxInsertionCount is the largest bucket that is left to an insertion sort.
 	maxInsertionCount = 24
 )
@@ -34,12 +37,14 @@ func (s *itemSorter) sortInto(destination, source []item) {
 	}
 	if least == greatest {
 		copy(destination, source)
-		if !slices.IsSortedFunc(destination, compareItems) {
-			slices.SortFunc(destination, compareItems)
-		}
+		sortEqualKeys(destination)
 		return
 	}
 	bucketBits := min(maxBucketBits, bits.Len(uint(len(source)))+1)
+	if len(source) > maxSinglePassCount {
+		// Fewer write positions are faster, and the second pass is needed anyway.
+		bucketBits = min(maxBucketBits, bits.Len(uint(len(source)/secondPassCount)))
+	}
 	shift := uint(max(0, bits.Len64(uint64(greatest-least))-bucketBits)) % 64
 	stackLength := len(s.offsets)
 	s.offsets = append(s.offsets, make([]uint32, (greatest-least)>>shift+1)...)
@@ -52,14 +57,49 @@ func (s *itemSorter) sortInto(destination, source []item) {
 		end := offsets[index]
 		if end-start > maxInsertionCount {
 			sortByInsertion(destination[sortedEnd:start])
-			bucket := destination[start:end]
-			s.sortInto(bucket, source[:copy(source, bucket)])
+			s.sortBucket(destination[start:end], source)
 			sortedEnd = end
 		}
 		start = end
 	}
 	sortByInsertion(destination[sortedEnd:])
 	s.offsets = s.offsets[:stackLength]
+}
+
+// sortBucket sorts bucket in place, and overwrites scratch, which is at least as long. If one key fills much of the
+// bucket, as a busy address does, its items are set aside in one pass instead of several.
+func (s *itemSorter) sortBucket(bucket, scratch []item) {
+	busyKey := bucket[len(bucket)/2].key
+	if bucket[len(bucket)/4].key != busyKey && bucket[3*len(bucket)/4].key != busyKey {
+		s.sortInto(bucket, scratch[:copy(scratch, bucket)])
+		return
+	}
+	var busyCount, otherCount int
+	for _, next := range bucket {
+		if next.key == busyKey {
+			bucket[busyCount] = next
+			busyCount++
+		} else {
+			scratch[otherCount] = next
+			otherCount++
+		}
+	}
+	sortEqualKeys(bucket[:busyCount])
+	// A direct call of sortInto makes progress even if the samples were chosen to mislead.
+	s.sortInto(bucket[busyCount:], scratch[:otherCount])
+	lesser := bucket[busyCount:][:searchItems(bucket[busyCount:], item{key: busyKey})]
+	copy(scratch, lesser)
+	copy(bucket[len(lesser):], bucket[:busyCount])
+	copy(bucket, scratch[:len(lesser)])
+}
+
+func sortEqualKeys(items []item) {
+	for index := 1; index < len(items); index++ {
+		if items[index].slot < items[index-1].slot {
+			slices.SortFunc(items, compareItems)
+			return
+		}
+	}
 }
 
 // distributeItems is one stable pass. offsets starts as zeros, and ends with the end of each bucket.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 func TestSortItemsMatchesComparisonSort(t *testing.T) {
@@ -25,4 +27,22 @@ func sortItems(items []item) []item {
 	sorted := make([]item, len(items))
 	new(itemSorter).sortInto(sorted, items)
 	return sorted
+}
+
+func TestItemsOfALargeBlockAreSortedAndDistinct(t *testing.T) {
+	const paymentCount = 20_000
+	block := drawBlock(t, paymentCount)
+	blockSlot := packSlot(chain.Slot{Block: 1})
+	expected := []item{{GetBlockKey(block.SealEntry().Seal().BlockHash), blockSlot}, {hasSuffixesKey, blockSlot}}
+	for index, payment := range block.Payments() {
+		for _, key := range []Key{
+			GetPaymentKey(payment.Hash), getSuffixKey(payment.Hash), GetAddressKey(payment.Sender), GetAddressKey(payment.To),
+		} {
+			expected = append(expected, item{key, blockSlot + uint64(index)})
+		}
+	}
+	slices.SortFunc(expected, compareItems)
+	expected = slices.Compact(expected)
+	require.Greater(t, len(expected), 3*paymentCount)
+	require.True(t, slices.Equal(expected, buildItems(block)))
 }

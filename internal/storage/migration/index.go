@@ -115,7 +115,9 @@ func (f *earlierIndexFile) readPages() iter.Seq2[[]byte, error] {
 			count := min(itemsPerPage, f.itemCount-pageIndex*itemsPerPage)
 			_, err := io.ReadFull(input, page)
 			isIntact := err == nil && binary.BigEndian.Uint32(page) == diskio.ComputeChecksum(page[4:]) &&
-				int64(binary.BigEndian.Uint32(page[4:])) == count && int64(binary.BigEndian.Uint64(page[8:])) == pageIndex
+				int64(
+					binary.BigEndian.Uint32(page[4:]),
+				) == count && int64(binary.BigEndian.Uint64(page[8:])) == pageIndex
 			if !isIntact {
 				yield(nil, fmt.Errorf("%w %d of %s", errCorruptPage, pageIndex, f.file.Name()))
 				return

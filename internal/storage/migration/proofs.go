@@ -69,7 +69,10 @@ func (p EarlierProofs) listRanges() ([]history.Range, error) {
 			ranges[getSlotFileRange(blocks.First)] = true
 		}
 	}
-	return slices.SortedFunc(maps.Keys(ranges), func(a, b history.Range) int { return cmp.Compare(a.First, b.First) }), nil
+	return slices.SortedFunc(
+		maps.Keys(ranges),
+		func(a, b history.Range) int { return cmp.Compare(a.First, b.First) },
+	), nil
 }
 
 // Read returns the intact proofs of each of blocks, which share a slot file. It has one element for each, also with an

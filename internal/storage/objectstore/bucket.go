@@ -49,7 +49,9 @@ func Open(rawURL string) (Bucket, error) {
 		// The error of url.Parse would repeat a password.
 		return nil, fmt.Errorf("the URL is malformed: %w", errors.Unwrap(err))
 	case location.User != nil:
-		return nil, errors.New("the URL has a user name, expected credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		return nil, errors.New(
+			"the URL has a user name, expected credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+		)
 	case location.Scheme == "s3":
 		return openS3(location)
 	case location.Scheme == "file":

@@ -25,12 +25,16 @@ func openBucket(t *testing.T, rawURL string) objectstore.Bucket {
 
 // newUpload writes contents, and then fails with failure unless that is nil.
 func newUpload(contents []byte, byteCount int64, failure error) objectstore.Upload {
-	return objectstore.Upload{ByteCount: byteCount, MaxByteCount: int64(len(contents)), Write: func(output io.Writer) error {
-		if _, err := output.Write(contents); err != nil {
-			return err
-		}
-		return failure
-	}}
+	return objectstore.Upload{
+		ByteCount:    byteCount,
+		MaxByteCount: int64(len(contents)),
+		Write: func(output io.Writer) error {
+			if _, err := output.Write(contents); err != nil {
+				return err
+			}
+			return failure
+		},
+	}
 }
 
 func readObject(t *testing.T, bucket objectstore.Bucket, key string, offset, byteCount int64) ([]byte, error) {
@@ -88,7 +92,8 @@ func checkListings(t *testing.T, bucket objectstore.Bucket) {
 		require.NoError(t, bucket.Put(t.Context(), key, newUpload([]byte(key), int64(len(key)), nil)))
 	}
 	for after, firstIndex := range map[string]int{
-		"": 0, "list/00/0": 0, "list/00/1": 1, "list/00/9": 2, "list/01/0": 2, "list/02/0": 3, "list/03/4": 4, "list/09/0": 4,
+		"": 0, "list/00/0": 0, "list/00/1": 1, "list/00/9": 2, "list/01/0": 2,
+		"list/02/0": 3, "list/03/4": 4, "list/09/0": 4,
 	} {
 		listed, err := listKeys(t.Context(), bucket, "list", after)
 		require.NoError(t, err)

@@ -88,24 +88,28 @@ func (d directoryBucket) Get(_ context.Context, key string, offset, byteCount in
 
 func (d directoryBucket) List(_ context.Context, directory, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		err := fs.WalkDir(os.DirFS(d.root), path.Clean(directory), func(key string, entry fs.DirEntry, err error) error {
-			switch {
-			case err != nil:
-				return ignoreNotFound(d.translateError(key, err))
-			case entry.IsDir() && key < after && !strings.HasPrefix(after, key+"/"):
-				return fs.SkipDir
-			case entry.IsDir() || key <= after || strings.HasSuffix(key, diskio.TemporarySuffix):
+		err := fs.WalkDir(
+			os.DirFS(d.root),
+			path.Clean(directory),
+			func(key string, entry fs.DirEntry, err error) error {
+				switch {
+				case err != nil:
+					return ignoreNotFound(d.translateError(key, err))
+				case entry.IsDir() && key < after && !strings.HasPrefix(after, key+"/"):
+					return fs.SkipDir
+				case entry.IsDir() || key <= after || strings.HasSuffix(key, diskio.TemporarySuffix):
+					return nil
+				}
+				info, err := entry.Info()
+				if err != nil {
+					return ignoreNotFound(d.translateError(key, err))
+				}
+				if !yield(Object{key, info.Size()}, nil) {
+					return fs.SkipAll
+				}
 				return nil
-			}
-			info, err := entry.Info()
-			if err != nil {
-				return ignoreNotFound(d.translateError(key, err))
-			}
-			if !yield(Object{key, info.Size()}, nil) {
-				return fs.SkipAll
-			}
-			return nil
-		})
+			},
+		)
 		if err != nil {
 			yield(Object{}, err)
 		}

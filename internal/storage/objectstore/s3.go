@@ -63,8 +63,12 @@ func openS3(location *url.URL) (Bucket, error) {
 	transport.ResponseHeaderTimeout = responseTimeout
 	transport.MaxIdleConnsPerHost = maxIdleConnections
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}),
-		Secure: isSecure, Transport: transport, Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
+		Creds: credentials.NewChainCredentials(
+			[]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)},
+		),
+		Secure:    isSecure,
+		Transport: transport,
+		Region:    cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
 		// The callers repeat a request, and count each failure.
 		MaxRetries: 1,
 	})

@@ -91,7 +91,14 @@ func (s *Server) Restart() {
 	for deadline := time.Now().Add(readyTimeout); ; time.Sleep(pollInterval) {
 		// The write shows whether the bucket exists.
 		_ = s.Client.MakeBucket(s.t.Context(), BucketName, minio.MakeBucketOptions{})
-		_, err := s.Client.PutObject(s.t.Context(), BucketName, "ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
+		_, err := s.Client.PutObject(
+			s.t.Context(),
+			BucketName,
+			"ready",
+			strings.NewReader("1"),
+			1,
+			minio.PutObjectOptions{},
+		)
 		if err == nil {
 			return
 		} else if time.Now().After(deadline) {

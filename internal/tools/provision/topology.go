@@ -177,7 +177,10 @@ func (t *Topology) Validate() error {
 	if err := config.CheckHistoryURL(t.HistoryURL); err != nil {
 		return err
 	}
-	if directory := objectstore.GetDirectory(t.HistoryURL); directory != "" && !unitValuePattern.MatchString(directory) {
+	if directory := objectstore.GetDirectory(
+		t.HistoryURL,
+	); directory != "" &&
+		!unitValuePattern.MatchString(directory) {
 		return fmt.Errorf("field history_url names %q, expected a path of letters, digits and ._-", directory)
 	}
 	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {

@@ -75,9 +75,12 @@ func (c *collector) addDetachedBlocks(storage *coldstore.Store, first uint64) er
 	return nil
 }
 
-// checkHistoryIsStored fails unless a producer with an empty disk can read the blocks up to base from its object storage.
+// checkHistoryIsStored fails unless a producer with an empty disk can read the blocks up to base from its object
+// storage.
 func checkHistoryIsStored(ctx context.Context, node *config.Node, base chain.Position) error {
-	errNeedsRestore := errors.New(`only a backup has the history of the chain; run "zanzibar restore" on this producer first`)
+	errNeedsRestore := errors.New(
+		`only a backup has the history of the chain; run "zanzibar restore" on this producer first`,
+	)
 	if node.HistoryURL == "" {
 		return errNeedsRestore
 	} else if base.Block == 0 {

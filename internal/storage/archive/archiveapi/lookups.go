@@ -31,7 +31,8 @@ type TieredLookups interface {
 	GetColdLookups() Lookups
 }
 
-// NeedsColdLookup reports whether a query that has failed on the local disk with err is to be repeated with the storage.
+// NeedsColdLookup reports whether a query that has failed on the local disk with err is to be repeated with the
+// storage.
 func NeedsColdLookup(store TieredLookups, err error) bool {
 	return errors.Is(err, chainview.ErrPruned) && store.GetColdLookups() != nil
 }
@@ -45,7 +46,8 @@ func LookUpInTiers[Result any](store TieredLookups, lookUp func(Lookups) (Result
 	return result, err
 }
 
-// AddBlock adds those of locations, which are of one block, that the listing of address includes. It returns their size.
+// AddBlock adds those of locations, which are of one block, that the listing of address includes. It returns their
+// size.
 func (p *PaymentPage) AddBlock(address common.Address, locations []PaymentLocation) (byteCount int) {
 	for _, location := range locations {
 		if history.IsIndexedUnder(location.Payment, address) {

@@ -66,7 +66,10 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	server := &handler{
 		store: store, source: source, uploads: admission.NewBudget(uploadLimits), waiting: make(chan struct{}, maxWaitingRequests),
 		coldLookups: admission.NewBudget(coldLookupLimits),
-		snapshots:   requestClass{budget: admission.NewBudget(snapshotLimits), limiter: diskio.NewByteLimiter(servedSnapshotBytesPerSecond)},
+		snapshots: requestClass{
+			budget:  admission.NewBudget(snapshotLimits),
+			limiter: diskio.NewByteLimiter(servedSnapshotBytesPerSecond),
+		},
 	}
 	lookups := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
 	blocks := requestClass{budget: admission.NewBudget(blockLimits), limiter: diskio.NewByteLimiter(blockBytesPerSecond), holdsSlotWhileSending: true}
@@ -82,7 +85,10 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	mux.Handle(http.MethodPost+" "+archiveapi.PathPrefix+archiveapi.CompareMethod, NewComparisonHandler(store))
 	route(archiveapi.StatusMethod, server.serveStatus)
 	route(archiveapi.SnapshotMethod, server.serveSnapshot)
-	ranges := requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}
+	ranges := requestClass{
+		budget:  admission.NewBudget(rangeLimits),
+		limiter: diskio.NewByteLimiter(rangeBytesPerSecond),
+	}
 	route(archiveapi.RangeMethod, server.serveRange(ranges, server.writeBlocks))
 	route(archiveapi.SegmentMethod, server.serveRange(ranges, server.writeSegment))
 	route(archiveapi.IndexMethod, server.serveIndex)

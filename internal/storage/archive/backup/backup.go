@@ -85,7 +85,11 @@ func Verify(reader io.Reader, genesisHash common.Hash) (height uint64, err error
 }
 
 // readFiles calls consume with each file of the archive, and returns the manifest if the checksum matches.
-func readFiles(reader io.Reader, genesisHash common.Hash, consume func(name string, contents io.Reader) error) (manifest, error) {
+func readFiles(
+	reader io.Reader,
+	genesisHash common.Hash,
+	consume func(name string, contents io.Reader) error,
+) (manifest, error) {
 	var described *manifest
 	for stream, checksum := tar.NewReader(reader), crc32.NewIEEE(); ; {
 		header, err := stream.Next()

@@ -55,7 +55,13 @@ func RestoreFromStorage(
 		}
 		// The producer has the genesis accounts.
 		genesisPath := filepath.Join(target, datadir.SnapshotsName, fmt.Sprintf(datadir.SnapshotNameFormat, 0))
-		return manifest{FormatVersion: FormatVersion, Height: extraction.Height}, errors.Join(err, os.RemoveAll(genesisPath))
+		return manifest{
+				FormatVersion: FormatVersion,
+				Height:        extraction.Height,
+			}, errors.Join(
+				err,
+				os.RemoveAll(genesisPath),
+			)
 	})
 	return summary.Height, err
 }
@@ -94,7 +100,8 @@ func restoreArchive(
 
 func extractFile(name string, contents io.Reader, target string) error {
 	subdirectory, fileName, _ := strings.Cut(name, "/")
-	knownNames := append([]string{datadir.SnapshotsName, datadir.BlocksName, datadir.IndexName, datadir.PrunedIndexName},
+	knownNames := append(
+		[]string{datadir.SnapshotsName, datadir.BlocksName, datadir.IndexName, datadir.PrunedIndexName},
 		migration.EarlierDirectoryNames...)
 	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains(knownNames, subdirectory) {
 		return fmt.Errorf("%w: unexpected file %q", ErrInvalid, name)

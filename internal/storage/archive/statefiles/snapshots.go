@@ -56,7 +56,12 @@ func (s *snapshotSet) refresh() error {
 	var files []snapshotInfo
 	for _, entry := range entries {
 		var height uint64
-		if _, err := fmt.Sscanf(entry.Name(), datadir.SnapshotNameFormat, &height); err != nil || entry.Name() != filepath.Base(s.getPath(height)) {
+		if _, err := fmt.Sscanf(
+			entry.Name(),
+			datadir.SnapshotNameFormat,
+			&height,
+		); err != nil ||
+			entry.Name() != filepath.Base(s.getPath(height)) {
 			continue
 		}
 		info, err := entry.Info()

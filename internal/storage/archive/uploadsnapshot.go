@@ -1,0 +1,56 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
+)
+
+const (
+	// A snapshot is uploaded once the stored one is snapshotUploadPeriod older, and snapshotUploadStagger more for each
+	// producer of a lower index. snapshotCheckPeriod is the pause between two checks.
+	snapshotUploadPeriod  = 10 * time.Minute
+	snapshotUploadStagger = time.Minute
+	snapshotCheckPeriod   = 10 * time.Second
+)
+
+// uploadSnapshot stores the genesis accounts, and the newest local snapshot if it is due.
+func (c *coldHistory) uploadSnapshot(ctx context.Context) error {
+	stored, err := c.storage.ListSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	limitWriter := func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) }
+	if !slices.Contains(stored, coldstore.SnapshotID{}) {
+		err = c.storage.PutSnapshot(ctx, c.options.GenesisAccountsFile, limitWriter)
+	}
+	if seal, sealErr := c.state.ReadSnapshotSeal(); sealErr == nil && c.isSnapshotDue(seal, stored) {
+		err = errors.Join(err, c.storage.PutSnapshot(ctx, c.state.GetSnapshotPath(seal.Block), limitWriter))
+	}
+	if err != nil {
+		return err
+	}
+	return ctxtime.Sleep(ctx, cmp.Or(c.options.snapshotCheckPeriod, snapshotCheckPeriod))
+}
+
+func (c *coldHistory) isSnapshotDue(seal *chain.Entry, stored []coldstore.SnapshotID) bool {
+	// A recovery reads the history up to a snapshot from the storage.
+	if c.listPendingBlocks().Covers(seal.Block, seal.Block) {
+		return false
+	}
+	// The first is due at once, because the blocks before it may have been pruned before the storage was configured.
+	if len(stored) == 0 || stored[0].Height == 0 {
+		return true
+	}
+	period := snapshotUploadPeriod + time.Duration(c.options.ProducerIndex)*snapshotUploadStagger
+	due := stored[0]
+	due.Height += uint64(period / c.options.Genesis.Interval())
+	return due.Compare(coldstore.SnapshotID{Generation: chain.GetGeneration(seal.Epoch), Height: seal.Block}) <= 0
+}

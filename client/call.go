@@ -64,7 +64,8 @@ func NewTransferCall(asset, to common.Address, amount *big.Int, memo []byte) Cal
 	case len(memo) > common.HashLength:
 		return Call{err: fmt.Errorf("the memo has %d bytes, expected at most 32 in a transfer of an asset", len(memo))}
 	}
-	return newAssetCall(asset, "transferWithMemo", to, amount, common.Hash(common.RightPadBytes(memo, common.HashLength)))
+	return newAssetCall(asset, "transferWithMemo", to, amount,
+		common.Hash(common.RightPadBytes(memo, common.HashLength)))
 }
 
 // NewApproveCall lets spender take up to amount of the sender's asset.
@@ -119,7 +120,8 @@ type Hold struct {
 // NewAuthorizeCall opens a hold of the sender under id, which stays reserved until hold.ExpiresAt.
 func NewAuthorizeCall(id common.Hash, hold Hold) Call {
 	expiresAt := uint64(max(0, hold.ExpiresAt.Unix()))
-	return newFunctionCall(HoldsAddress, contract.Holds, "authorize", id, hold.Payee, hold.Asset, hold.Amount, expiresAt)
+	return newFunctionCall(HoldsAddress, contract.Holds, "authorize",
+		id, hold.Payee, hold.Asset, hold.Amount, expiresAt)
 }
 
 // NewCaptureCall lets the payee take amount of a hold, and returns the rest to payer.

@@ -84,7 +84,8 @@ func (c *Client) CheckEnvelope(ctx context.Context, sender common.Address, unsig
 	}
 	// An estimate counts the fee only if it has a fee cap.
 	return c.Call(ctx, new(hexutil.Uint64), "eth_estimateGas", map[string]any{
-		"from": sender, "calls": calls, "feePayer": unsigned.IsSponsored, "maxFeePerGas": hexutil.Uint64(math.MaxUint64),
+		"from": sender, "calls": calls, "feePayer": unsigned.IsSponsored,
+		"maxFeePerGas": hexutil.Uint64(math.MaxUint64),
 	})
 }
 
@@ -206,7 +207,8 @@ func (e *SignedEnvelope) GetEnvelope() Envelope {
 		result.ValidBefore = convertTimestamp(content.ValidBefore)
 	}
 	for _, call := range content.Calls {
-		result.Calls = append(result.Calls, Call{To: call.To, Value: call.Value.ToBig(), Input: slices.Clone(call.Input)})
+		result.Calls = append(result.Calls,
+			Call{To: call.To, Value: call.Value.ToBig(), Input: slices.Clone(call.Input)})
 	}
 	return result
 }

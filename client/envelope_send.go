@@ -70,7 +70,8 @@ func (c *Client) ResolveEnvelope(ctx context.Context, signed *SignedEnvelope) Re
 		if settled != nil {
 			return *settled
 		}
-		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrPaymentTypesInactive) {
+		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnauthorized) ||
+			errors.Is(err, ErrPaymentTypesInactive) {
 			break
 		}
 	}
@@ -171,7 +172,8 @@ func (v *FinalView) lookUpAnyHash(ctx context.Context, signed *SignedEnvelope) (
 	if settled != nil || err != nil {
 		return settled, err
 	}
-	status, err := v.getPaymentStatus(ctx, envelope.ComputeIntentID(signed.content.ComputeSenderDigest(), signed.sender))
+	intentID := envelope.ComputeIntentID(signed.content.ComputeSenderDigest(), signed.sender)
+	status, err := v.getPaymentStatus(ctx, intentID)
 	if err == nil && status.Status == StatusFinal {
 		return newFinalResult(status.ExecutedHash, status.Position), nil
 	}

@@ -166,7 +166,8 @@ func (r *payoutRun) listResults(isHistoryPruned bool) []PayoutResult {
 			Position: payout.Position, Err: payout.err,
 		}
 		if payout.isUnresolved() && isHistoryPruned {
-			result.Err = fmt.Errorf("%w: another copy of the journal may have paid it in a pruned block", ErrOutcomeUnknown)
+			result.Err = fmt.Errorf("%w: another copy of the journal may have paid it in a pruned block",
+				ErrOutcomeUnknown)
 		}
 		if payout.Nonce != nil {
 			result.Hash = r.payments[*payout.Nonce].hash
@@ -292,7 +293,8 @@ func (r *payoutRun) describePrunedPayments(ctx context.Context, pruned error) er
 // a signed payment of another copy can send it, so only an account that cannot cover it makes it safe to pay otherwise.
 func (r *payoutRun) describeNextStep(ctx context.Context) string {
 	if r.mayCoverUnresolvedPayout(ctx) {
-		return "use the newest copy if you have it; otherwise payments that were signed for later nonces can still be " +
+		return "use the newest copy if you have it; " +
+			"otherwise payments that were signed for later nonces can still be " +
 			"executed, so pay nobody in another way, move the whole balance of the key to a new key, " +
 			"and then run again with the same journal"
 	}

@@ -54,7 +54,8 @@ func sendInOrder[Signed signedPayment](ctx context.Context, c *Client, payments 
 		sentCount += index
 		failureCount++
 		refusal := results[index].err
-		if isDefinite(refusal) || failureCount == maxSendAttempts || ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+		if isDefinite(refusal) || failureCount == maxSendAttempts ||
+			ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
 			return sentCount, refusal
 		}
 	}
@@ -81,7 +82,9 @@ func (v *accountView) waitForNonce(ctx context.Context, expected uint64) (*accou
 }
 
 // runLookups calls lookUp for each element concurrently, and returns the first error.
-func runLookups[Element any](ctx context.Context, elements []Element, lookUp func(context.Context, Element) error) error {
+func runLookups[Element any](
+	ctx context.Context, elements []Element, lookUp func(context.Context, Element) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	for _, element := range elements {
@@ -198,7 +201,8 @@ func addObstacle(ctx context.Context, err, obstacle error) error {
 
 // describeRefusal only quotes refusal, because an *Error would invite the caller to pay in another way.
 func describeRefusal(payout *payoutState, refusal error) error {
-	return fmt.Errorf("the payment of payout %q was refused, and later ones wait for it; remove the cause and run again "+
+	return fmt.Errorf("the payment of payout %q was refused, and later ones wait for it; "+
+		"remove the cause and run again "+
 		"with the same journal: %s", payout.ID, refusal.Error())
 }
 

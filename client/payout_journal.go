@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// journalFormatVersion is that of a journal with a nonce key. One of an earlier release keeps releasedJournalVersion
-	// until it is closed, so that an earlier SDK can still finish it.
+	// journalFormatVersion is that of a journal with a nonce key. One of an earlier release keeps
+	// releasedJournalVersion until it is closed, so that an earlier SDK can still finish it.
 	journalFormatVersion   = 4
 	releasedJournalVersion = 3
 	oldestJournalVersion   = 1
@@ -142,7 +142,8 @@ func decodeJournal(encoded []byte) (*journalContents, error) {
 		return nil, err
 	}
 	if file.Version < oldestJournalVersion || file.Version > journalFormatVersion {
-		return nil, fmt.Errorf("its version is %d, expected %d to %d", file.Version, oldestJournalVersion, journalFormatVersion)
+		return nil, fmt.Errorf("its version is %d, expected %d to %d",
+			file.Version, oldestJournalVersion, journalFormatVersion)
 	}
 	if sha256.Sum256(file.Contents) != file.Checksum {
 		return nil, errors.New("its checksum does not match")
@@ -174,7 +175,8 @@ func (j *journalContents) validate(version int) error {
 		}
 		return fmt.Errorf("payout %d has no payment", index)
 	}
-	hasTransaction := slices.ContainsFunc(j.Records, func(record *journalRecord) bool { return record.Transaction != nil })
+	hasTransaction := slices.ContainsFunc(j.Records,
+		func(record *journalRecord) bool { return record.Transaction != nil })
 	switch {
 	case len(j.Records) == 0 || slices.Contains(hasPayout, false) || j.InitialCount > uint64(len(j.Payments)):
 		return errors.New("it has no payouts, or a payment without one")

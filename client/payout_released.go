@@ -3,9 +3,9 @@ package client
 // A journal of versions 1 to 3 holds transactions with the account's own nonce. A run sends those, and signs no more of
 // that kind. A payout whose transaction can never execute is paid like an added one, on the journal's nonce key.
 //
-// Another copy may have signed a replacement for it with an earlier SDK, which always began at the account's final nonce
-// and sent the rest only after that one. So before its first envelope, the run spends the next nonce, which cancels any
-// such replacement that has not begun. If one has, the run fails with ErrJournalOutdated.
+// Another copy may have signed a replacement for it with an earlier SDK, which always began at the account's final
+// nonce and sent the rest only after that one. So before its first envelope, the run spends the next nonce, which
+// cancels any such replacement that has not begun. If one has, the run fails with ErrJournalOutdated.
 
 import (
 	"cmp"
@@ -83,7 +83,8 @@ func (r *payoutRun) prepareReleased(ctx context.Context, view *FinalView) (*rele
 		return nil, err
 	}
 	if seen := *r.journal.AccountedNonce; account.nonce < seen {
-		return nil, fmt.Errorf("%w: the final nonce of %s was %d, and is %d after block %d; send its lost payments again, "+
+		return nil, fmt.Errorf("%w: the final nonce of %s was %d, and is %d after block %d; "+
+			"send its lost payments again, "+
 			"or use their nonces, and run again with the same journal",
 			ErrChainReplaced, r.key.address, seen, account.nonce, account.BlockNumber())
 	}
@@ -277,7 +278,8 @@ func (r *releasedRun) runReleasedRound(ctx context.Context) (obstacle, err error
 	case !slices.ContainsFunc(r.payouts, (*payoutState).hasLiveTransaction) || refusal == nil && sentCount > 0:
 		return nil, nil
 	case blocked == nil && !r.hasLiveTransactionBelow(first):
-		return nil, fmt.Errorf("%w: nonce %d of %s is unused below payments of the journal; send its lost payments again, "+
+		return nil, fmt.Errorf("%w: nonce %d of %s is unused below payments of the journal; "+
+			"send its lost payments again, "+
 			"or use their nonces, and run again with the same journal", ErrChainReplaced, first, r.key.address)
 	case blocked == nil || !blocked.isDead && refusal == nil:
 		return errors.New("the outcomes of some payments are not final yet"), nil

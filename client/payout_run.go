@@ -21,7 +21,8 @@ import (
 const maxAdditionBytes = 64 << 10
 
 // payoutRun is one call of RunPayouts. A journal has a random nonce key, which only its copies use. At most one payment
-// executes with each nonce, so signing again at the same nonce is always safe, as after a rejection or a raise of the fee.
+// executes with each nonce, so signing again at the same nonce is always safe, as after a rejection or a raise of the
+// fee.
 //
 //   - The first initialCount nonces each pay one payout of the first run. Every copy of the journal has that order, so
 //     those payments are all sent at once, and the final nonce alone says which are paid.
@@ -193,7 +194,8 @@ func (r *payoutRun) buildContent(nonce uint64, payouts []*payoutState, isAdditio
 // computeDigest is equal for payouts that are interchangeable.
 func (r *payoutRun) computeDigest(payout *payoutState) common.Hash {
 	debt := newDebtKey(payout.ID, payout.transfer)
-	return sha256.Sum256(chain.MustEncodeRLP([]any{r.journal.NonceKey.ToInt(), debt.id, debt.to, debt.value, debt.memo}))
+	fields := []any{r.journal.NonceKey.ToInt(), debt.id, debt.to, debt.value, debt.memo}
+	return sha256.Sum256(chain.MustEncodeRLP(fields))
 }
 
 func (r *payoutRun) signContents(ctx context.Context, contents []*envelope.Envelope) ([]*SignedEnvelope, error) {
@@ -325,7 +327,8 @@ func (r *payoutRun) assignAddition(executed *listedPayment) error {
 	for _, payout := range r.payouts {
 		isDisplaced := payout.Nonce != nil && *payout.Nonce >= executed.Nonce
 		if isDisplaced && payout.IsPaid {
-			return fmt.Errorf("%w: a restore of the chain has removed the payment of payout %q, and another copy of %s "+
+			return fmt.Errorf("%w: a restore of the chain has removed the payment of payout %q, "+
+				"and another copy of %s "+
 				"has since made payment %s; use that copy, and do not send the lost payments again",
 				ErrJournalOutdated, payout.ID, r.file.path, executed.Hash)
 		}
@@ -344,8 +347,9 @@ func (r *payoutRun) assignAddition(executed *listedPayment) error {
 			digest = content.AccessList[0].StorageKeys[index]
 		}
 		if len(unpaid[digest]) == 0 {
-			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; use that copy, or add that payout "+
-				"to the list with the ID that it had there", ErrJournalOutdated, r.file.path, call.Value.Dec(), call.To, executed.Hash)
+			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; "+
+				"use that copy, or add that payout to the list with the ID that it had there",
+				ErrJournalOutdated, r.file.path, call.Value.Dec(), call.To, executed.Hash)
 		}
 		paid = append(paid, unpaid[digest][0])
 		unpaid[digest] = unpaid[digest][1:]
@@ -380,7 +384,9 @@ func (r *payoutRun) writeJournal() error {
 	r.journal.Records = nil
 	for _, payout := range r.payouts {
 		if payout.Nonce != nil {
-			payout.Transfer = &journalTransfer{payout.transfer.To, (*hexutil.Big)(payout.transfer.Value), payout.transfer.Memo}
+			payout.Transfer = &journalTransfer{
+				payout.transfer.To, (*hexutil.Big)(payout.transfer.Value), payout.transfer.Memo,
+			}
 		}
 		if payout.Nonce != nil || payout.Transaction != nil {
 			r.journal.Records = append(r.journal.Records, &payout.journalRecord)

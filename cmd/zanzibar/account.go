@@ -77,14 +77,16 @@ func newAccountCommand() *cobra.Command {
 	})
 	var assetText string
 	moveFunds := newCallCommand(&cobra.Command{
-		Use: "move-funds FROZEN RECEIVER", Short: "Move all that a frozen account has of one asset", Args: cobra.ExactArgs(2),
+		Use: "move-funds FROZEN RECEIVER", Short: "Move all that a frozen account has of one asset",
+		Args: cobra.ExactArgs(2),
 	}, func(parser *argumentParser, arguments []string) client.Call {
 		return client.NewMoveFrozenFundsCall(parser.parseAsset(assetText),
 			parser.parseAccount("FROZEN", arguments[0]), parser.parseAccount("RECEIVER", arguments[1]))
 	})
 	addAssetFlag(moveFunds, &assetText)
 	show := newReadCommand(&cobra.Command{
-		Use: "show ACCOUNT", Short: "Print an account's balance and nonce, and whether it is frozen", Args: cobra.ExactArgs(1),
+		Use: "show ACCOUNT", Short: "Print an account's balance and nonce, and whether it is frozen",
+		Args: cobra.ExactArgs(1),
 	}, prepareAccountRead)
 	return newGroupCommand("account", "Show an account, or freeze it as the chain's authority",
 		freeze, unfreeze, moveFunds, show)

@@ -30,7 +30,8 @@ func newHoldCommand() *cobra.Command {
 	addAssetFlag(authorize, &assetText)
 	authorize.Flags().DurationVar(&duration, "for", 24*time.Hour, "`time` after which the money returns, at most 744h")
 	capture := newCallCommand(&cobra.Command{
-		Use: "capture PAYER ID AMOUNT", Short: "Take held money as its payee, and return the rest", Args: cobra.ExactArgs(3),
+		Use: "capture PAYER ID AMOUNT", Short: "Take held money as its payee, and return the rest",
+		Args: cobra.ExactArgs(3),
 	}, func(parser *argumentParser, arguments []string) client.Call {
 		return client.NewCaptureCall(parser.parseAccount("PAYER", arguments[0]),
 			parser.parseHoldID(arguments[1]), parser.parseAmount("AMOUNT", arguments[2]))
@@ -52,7 +53,8 @@ func (p *argumentParser) parseHoldID(text string) (id common.Hash) {
 		return id
 	}
 	if len(text) == 0 || len(text) > common.HashLength {
-		p.recordError(fmt.Errorf("ID has %d bytes, expected a text of 1 to 32 bytes, or 0x and 64 hex digits", len(text)))
+		p.recordError(fmt.Errorf("ID has %d bytes, expected a text of 1 to 32 bytes, or 0x and 64 hex digits",
+			len(text)))
 		return common.Hash{}
 	}
 	return common.Hash(common.RightPadBytes([]byte(text), common.HashLength))

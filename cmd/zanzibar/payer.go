@@ -37,13 +37,16 @@ func (f *payerFlags) addFlags(command *cobra.Command) {
 	f.target.addFlags(command)
 	flags := command.Flags()
 	flags.Uint64Var(&f.senderIndex, "from", 0, "`index` of the devnet wallet that signs")
-	flags.StringVar(&f.keyPath, "key-file", "", "`file` with the signer's private key, as \"zanzibar key new\" writes it")
-	flags.StringVar(&f.sponsorKeyPath, "sponsor-key-file", "", "`file` with the key of another account that pays the fee")
+	flags.StringVar(&f.keyPath, "key-file", "",
+		"`file` with the signer's private key, as \"zanzibar key new\" writes it")
+	flags.StringVar(&f.sponsorKeyPath, "sponsor-key-file", "",
+		"`file` with the key of another account that pays the fee")
 	flags.StringVar(&f.proofPath, "proof", "", "`file` to write the payment's proof to, for \"zanzibar verify\"")
 	flags.Uint64Var(&f.chainID, "chain-id", 0,
 		"`ID` of the chain that --key-file signs for (default: that of the genesis in --dir)")
 	flags.DurationVar(&f.validity, "expires", defaultPaymentValidity,
-		"`time` after which the payment can no longer execute, at most 5m; a plain \"send\" has none unless this is given")
+		"`time` after which the payment can no longer execute, at most 5m; "+
+			"a plain \"send\" has none unless this is given")
 	flags.DurationVar(&f.timeout, "timeout", defaultPaymentTimeout, "time limit of the whole command")
 	command.MarkFlagsMutuallyExclusive("from", "key-file")
 }

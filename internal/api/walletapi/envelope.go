@@ -250,7 +250,8 @@ func (a *api) fillEnvelope(call *jsonrpc.Call, arguments *callArguments, filled 
 		if content.HasExpiringNonce() {
 			// The nonce only keeps equal payments apart.
 			content.Nonce = rand.Uint64N(envelope.MaxNonce)
-			content.ValidBefore = cmp.Or(content.ValidBefore, max(state.timestamp, content.ValidAfter)+filledValiditySeconds)
+			content.ValidBefore = cmp.Or(content.ValidBefore,
+				max(state.timestamp, content.ValidAfter)+filledValiditySeconds)
 		}
 		return arguments.dryRun(state, arguments.selectFeePayer(call))
 	})
@@ -260,7 +261,8 @@ func (a *api) fillEnvelope(call *jsonrpc.Call, arguments *callArguments, filled 
 	content.ChainID = a.genesis.ChainID
 	content.Gas = uint64(*filled.Gas)
 	content.Nonce = uint64(*cmp.Or(filled.Nonce, new(hexutil.Uint64(content.Nonce))))
-	tip, feeCap := fillDynamicFees(a.getFeeQuote(), arguments.MaxPriorityFeePerGas.ToInt(), arguments.MaxFeePerGas.ToInt())
+	tip, feeCap := fillDynamicFees(a.getFeeQuote(),
+		arguments.MaxPriorityFeePerGas.ToInt(), arguments.MaxFeePerGas.ToInt())
 	if content.MaxPriorityFee.SetFromBig(tip) || content.MaxFee.SetFromBig(feeCap) {
 		return nil, newInvalidInputError("%v", chain.ErrCostOverflow)
 	}

@@ -200,7 +200,8 @@ func (q *logQuery) readListings(end uint64) error {
 	for _, party := range q.filter.parties {
 		listing := &listingQuery{address: party}
 		for start, isComplete := (chain.Slot{Block: q.first}), false; !isComplete; {
-			page, err := q.api.listRange(newRequest(q.call), listing, start, chain.Slot{Block: end}, maxRoundPaymentCount)
+			page, err := q.api.listRange(newRequest(q.call), listing, start,
+				chain.Slot{Block: end}, maxRoundPaymentCount)
 			if err != nil {
 				return err
 			}

@@ -20,7 +20,8 @@ func (s *sendCall) finishAsExecuted(executedHash common.Hash) {
 		receipt, err := s.encodeExecutedReceipt(executedHash)
 		if err != nil {
 			err = convertSubmitError(fmt.Errorf("%w: already executed as transaction %s, so do not pay again; "+
-				"its receipt is out of reach: %s", chainview.ErrOutcomeUnknown, executedHash, err.Error()), executedHash)
+				"its receipt is out of reach: %s",
+				chainview.ErrOutcomeUnknown, executedHash, err.Error()), executedHash)
 		}
 		s.call.Finish(receipt, err)
 	}()

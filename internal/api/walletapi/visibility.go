@@ -39,9 +39,10 @@ func newVisibility(grant *access.Grant, payment *chain.Payment) visibility {
 
 // newSubmitterVisibility is for a caller that has sent the signed bytes, and so knows all that they say.
 func newSubmitterVisibility(grant *access.Grant, payment *chain.Payment) visibility {
-	dependsOnState := payment.Effects != nil && slices.ContainsFunc(payment.Effects.Events, func(event effects.Event) bool {
-		return len(event.Topics) > 0 && slices.Contains(stateTopics, event.Topics[0])
-	})
+	dependsOnState := payment.Effects != nil &&
+		slices.ContainsFunc(payment.Effects.Events, func(event effects.Event) bool {
+			return len(event.Topics) > 0 && slices.Contains(stateTopics, event.Topics[0])
+		})
 	return visibility{grant: grant, showsAll: !dependsOnState || grant.Covers(payment.Sender)}
 }
 

@@ -18,7 +18,7 @@ The figures are from four cores of a shared Intel Xeon with a load average of 30
 | RLP with optional fields | A format of our own | A generated codec can replace the reflection later, with the same bytes. |
 | One stream event for each payment, with the reader's own transfers | One for each transfer | A cursor counts payments. A reader that resumed between two transfers would get one twice, or never. |
 
-The ledger refuses writes and other assets. Storing them changes the snapshot and the state root, which belongs to the first payment type that needs it.
+The ledger refused writes and other assets until the [payment types](payment-types.md) needed them.
 
 My first memo span was wrong in `SelectPayments`, which copies the bytes after it has parsed them. The existing fuzz seeds caught it. The span is now fixed by the parser.
 

@@ -118,7 +118,8 @@ func newAddNodeCommand(role wire.Role, directory *string) *cobra.Command {
 		flags.Uint16Var(&machine.Ports.RPC, "rpc-port", 0, "`port` of the public API (default from the topology)")
 		flags.BoolVar(&machine.IsLight, "light", false, "keep no ledger, and pass reads to the gateways that have one")
 	}
-	flags.Uint16Var(&machine.Ports.Cluster, "cluster-port", 0, "`port` that other gateways dial (default from the topology)")
+	flags.Uint16Var(&machine.Ports.Cluster, "cluster-port", 0,
+		"`port` that other gateways dial (default from the topology)")
 	flags.Uint16Var(&machine.Ports.Metrics, "metrics-port", 0, "`port` of the metrics (default from the topology)")
 	flags.Uint16Var(&machine.Ports.Admin, "admin-port", 0, "`port` of the admin endpoints (default from the topology)")
 	cobra.CheckErr(command.MarkFlagRequired("host"))

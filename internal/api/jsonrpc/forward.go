@@ -205,7 +205,8 @@ func (c *Call) appendRequest(buffer []byte) []byte {
 	params := c.request.params
 	if c.request.condition != "" {
 		// cutCondition has left the comma before the condition.
-		params = params[:len(params)-len("]")] + "{" + c.exchange.session.server.conditionKey + ":" + c.request.condition + "}]"
+		key := c.exchange.session.server.conditionKey
+		params = params[:len(params)-len("]")] + "{" + key + ":" + c.request.condition + "}]"
 	}
 	if params != "" {
 		buffer = append(append(buffer, `,"params":`...), params...)

@@ -22,7 +22,7 @@ const (
 	forwardedConnectionBits = 40
 )
 
-var errLinkFull = Errorf(CodeUnavailable, "the calls of one light gateway at its replica exceed %d MiB", maxLinkBytes>>20)
+var errLinkFull = Errorf(CodeUnavailable, "the calls of one light gateway exceed %d MiB", maxLinkBytes>>20)
 
 // ServeLightGateways is Serve for the connections of light gateways, which config authenticates. One with
 // callProtocol carries calls, and any other is a client's WebSocket. Either may name its client. All other rules

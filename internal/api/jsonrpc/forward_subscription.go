@@ -83,7 +83,7 @@ func (c *Call) subscribeAt(target candidate) (*websocket.Conn, gjson.Result, err
 	return source, gjson.ParseBytes(response), nil
 }
 
-// relay passes on the messages of source, and then its reason for closing. linkContext ends if the replica falls silent.
+// relay passes on the messages of source, and then its reason for closing. linkContext ends with the replica's link.
 func (s *Subscription) relay(linkContext context.Context, source *websocket.Conn) {
 	closeSource := func() { _ = source.Close() }
 	defer closeSource()

@@ -179,7 +179,8 @@ func TestForwardedCallNeedsTheClientsToken(t *testing.T) {
 	owner := common.Address{1}
 	token, err := issuer.IssueToken(access.Scope{Addresses: []common.Address{owner}}, time.Now().Add(time.Hour))
 	require.NoError(t, err)
-	private, public := startTestReplica(t, "private", Options{Verifier: verifier}), startTestReplica(t, "public", Options{})
+	private := startTestReplica(t, "private", Options{Verifier: verifier})
+	public := startTestReplica(t, "public", Options{})
 	light := startLightServer(t, Options{Verifier: verifier}, 1, public, private)
 	for range 4 {
 		readBalance := func(path string, address common.Address) gjson.Result {

@@ -13,7 +13,8 @@ import (
 func TestLightGatewayWeakensTheAnswerOfAReplica(t *testing.T) {
 	preconfirmed := jsonrpc.ReplicaOutcome{Result: []byte(`{"confirmation":"preconfirmed"}`)}
 	final := jsonrpc.ReplicaOutcome{Result: []byte(`{"confirmation":"final"}`)}
-	refused, interrupted := jsonrpc.ReplicaOutcome{IsRefused: true}, jsonrpc.ReplicaOutcome{IsRefused: true, MayBeTaken: true}
+	refused := jsonrpc.ReplicaOutcome{IsRefused: true}
+	interrupted := jsonrpc.ReplicaOutcome{IsRefused: true, MayBeTaken: true}
 	fallback, fresh, withoutLog := chainview.ErrUnavailable, chainfixture.Fresh, chainview.Freshness{Final: true}
 	require.NoError(t, overrideOutcome(preconfirmed, fallback, fresh))
 	require.NoError(t, overrideOutcome(final, fallback, withoutLog))

@@ -31,7 +31,9 @@ func (c *Credentials) NewReplicaConfig(protocols ...string) *tls.Config {
 }
 
 // DialReplica connects to that port of the gateway replica.
-func (c *Credentials) DialReplica(ctx context.Context, replica wire.NodeID, endpoint, protocol string) (net.Conn, error) {
+func (c *Credentials) DialReplica(
+	ctx context.Context, replica wire.NodeID, endpoint, protocol string,
+) (net.Conn, error) {
 	dialer := tls.Dialer{Config: c.newConfig()}
 	dialer.Config.ServerName = replica.String()
 	dialer.Config.NextProtos = []string{protocol}

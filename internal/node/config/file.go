@@ -168,7 +168,9 @@ func (f *File) validateAddresses(wire.Role) error {
 			}
 		}
 	}
-	for table, endpoints := range map[string]map[string]string{"status_endpoints": f.StatusEndpoints, "verifiers": f.Verifiers, "replicas": f.Replicas} {
+	for table, endpoints := range map[string]map[string]string{
+		"status_endpoints": f.StatusEndpoints, "verifiers": f.Verifiers, "replicas": f.Replicas,
+	} {
 		for name, endpoint := range endpoints {
 			if node, err := wire.ParseNodeID(name); err != nil {
 				return fmt.Errorf("table %s: %w", table, err)

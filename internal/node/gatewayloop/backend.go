@@ -37,7 +37,10 @@ type backend struct {
 }
 
 func NewBackend(f *Loop) *backend {
-	b := &backend{follower: f, barriers: newProbePacer(f, &f.barrierAt), reports: newProbePacer(f, &f.reportsAt), lookups: lookupguard.New(int(f.getFilterBytes()))}
+	b := &backend{
+		follower: f, barriers: newProbePacer(f, &f.barrierAt), reports: newProbePacer(f, &f.reportsAt),
+		lookups: lookupguard.New(int(f.getFilterBytes())),
+	}
 	b.certificates = newCertificateCache()
 	if f.ID.Role == wire.RoleGateway && !f.IsLightGateway() {
 		f.RunTask(func() { b.lookups.Follow(f.Context, b) })

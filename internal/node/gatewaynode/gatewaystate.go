@@ -50,7 +50,9 @@ type gatewayState struct {
 }
 
 func openGatewayState(f *gatewayloop.Loop, directory *datadir.Directory) (*gatewayState, error) {
-	state := &gatewayState{follower: f, downloads: f.Producers.NewCatchUp(f.Context), maxLagBlockCount: maxReplayBlockCount}
+	state := &gatewayState{
+		follower: f, downloads: f.Producers.NewCatchUp(f.Context), maxLagBlockCount: maxReplayBlockCount,
+	}
 	if f.IsLightGateway() {
 		state.stored, state.maxLagBlockCount = lightState{f}, maxLightReplayBlockCount
 		return state, nil

@@ -228,7 +228,7 @@ func (t *RecordTable) GetRaw(row int) []byte {
 	return slices.Clip(record[batchRecordOverheadBytes:][:length])
 }
 
-// GetParties returns the sender of a row's payment, and its receiver if it is a bare transfer, or else the sender again.
+// GetParties returns the sender of a row's payment, and its receiver if it is a bare transfer, else the sender again.
 func (t *RecordTable) GetParties(row int) (sender, receiver *common.Address) {
 	location := &t.rows[row]
 	record := t.encoded[location.offset:]

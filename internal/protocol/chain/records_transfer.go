@@ -68,7 +68,7 @@ func (r *recordRow) locateBareTransfer(records []byte) int {
 	return end
 }
 
-// skipInteger returns the bounds of the digits of the RLP integer at position. If there is none, end exceeds the record.
+// skipInteger returns the bounds of the digits of the RLP integer at position. Without one, end is past the record.
 func skipInteger(record []byte, position int) (start, end int) {
 	if position >= len(record) || record[position] > emptyStringPrefix+common.HashLength {
 		return 0, maxBareRecordBytes

@@ -64,8 +64,9 @@ func (c *Cache) BuildFinality(seal *chain.Entry, signatures []chain.FinalitySign
 	}
 	finality := &Finality{
 		Type: FinalityType, Version: selectVersion(hexutil.Uint64(seal.Members), nil), Members: hexutil.Uint64(seal.Members),
-		TransactionHash: cached.tree.leaves[index], BlockNumber: hexutil.Uint64(seal.Block), TransactionIndex: hexutil.Uint64(index),
-		BlockHash: seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),
+		TransactionHash: cached.tree.leaves[index], BlockNumber: hexutil.Uint64(seal.Block),
+		TransactionIndex: hexutil.Uint64(index),
+		BlockHash:        seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),
 		Path: Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: cached.tree.buildPath(index, seal.Count)},
 	}
 	for _, signature := range signatures {

@@ -13,7 +13,7 @@ import (
 // subtreeLevel is the height of a subtree of chain.SubtreeLeafCount leaves.
 var subtreeLevel = bits.TrailingZeros32(chain.SubtreeLeafCount)
 
-// tree has the shape of chain.Accumulator, and gives the root of any prefix, and any path in that prefix, with few hashes.
+// tree has the shape of chain.Accumulator, and gives the root of any prefix, and any path in it, with few hashes.
 // Batches supply the roots of their subtrees, so the nodes below those are hashed only for the paths that need them.
 type tree struct {
 	leaves []common.Hash
@@ -45,7 +45,7 @@ func (t *tree) addLeaf(leaf common.Hash) {
 	t.completeSubtrees(nil)
 }
 
-// completeSubtrees adds the roots of the subtrees that the newest leaves have completed. It computes them if roots is nil.
+// completeSubtrees adds the roots of the subtrees which the newest leaves complete. Without roots it hashes them.
 func (t *tree) completeSubtrees(roots []common.Hash) {
 	for _, root := range roots {
 		t.addSubtree(root)

@@ -90,7 +90,9 @@ func Run(fullSeed uint64, tracer Tracer) Result {
 	hasLightGateways := fullSeed >= FirstLightGatewaySeed
 	producerCount := GetProducerCount(seed)
 	if seed >= FirstRecoverySeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerRecoverySeed {
-		variant := settings{producerCount: producerCount, hasPaymentTypes: hasPaymentTypes, hasLightGateways: hasLightGateways}
+		variant := settings{
+			producerCount: producerCount, hasPaymentTypes: hasPaymentTypes, hasLightGateways: hasLightGateways,
+		}
 		return runDisaster(random, variant, tracer).buildResult(fullSeed)
 	}
 	parameters := settings{

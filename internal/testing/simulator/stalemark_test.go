@@ -29,7 +29,7 @@ func TestStaleMarkBeginsWithinTheFreshnessBound(t *testing.T) {
 	}
 }
 
-// A leader without a quorum answers barriers alone, so a null at /provisional needs the mark from its first such answer.
+// A leader without a quorum answers barriers alone, so a null at /provisional needs the mark from the first one.
 func TestStaleMarkCoversEveryBarrierWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	s := newQuietScenario(t)

@@ -42,7 +42,8 @@ func limitCaches(file *config.File, role wire.Role, gatewayCount int) {
 		file.BlockCacheBytes = blockCacheBytes
 	}
 	if role == wire.RoleGateway {
-		file.PaymentCacheBytes = uint64(max(config.MinPaymentCacheBytes, min(totalPaymentCacheBytes/gatewayCount, config.DefaultPaymentCacheBytes)))
+		share := min(totalPaymentCacheBytes/gatewayCount, config.DefaultPaymentCacheBytes)
+		file.PaymentCacheBytes = uint64(max(config.MinPaymentCacheBytes, share))
 	}
 }
 

@@ -186,8 +186,8 @@ func (t *Topology) Validate() error {
 	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {
 		return err
 	}
-	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines(), t.validateLightGateways(),
-		t.validateSites())
+	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines(),
+		t.validateLightGateways(), t.validateSites())
 }
 
 func (t *Topology) getReadAccess() access.Mode { return cmp.Or(t.ReadAccess, access.ModePrivate) }

@@ -157,7 +157,8 @@ func TestReleasedPaymentIsNotReplacedUntilAQuorumHasFinalizedItsNonce(t *testing
 			p.writeReleasedJournal(0, p.signReleased(p.payouts[0], 0))
 			p.payFromAnotherProgram(1)
 			p.cluster.isFinalityStopped.Store(isFinalityStopped)
-			ctx, cancel := context.WithCancel(newContext(t))
+			// A run that waits for the final nonce asks for no status, and ends by the timeout.
+			ctx, cancel := context.WithTimeout(newContext(t), 2*time.Second)
 			defer cancel()
 			questionCount := 0
 			p.setInterceptors(nil, func(common.Hash, bool) (status client.Status, _ error) {

@@ -7,7 +7,7 @@ const (
 	limbBits  = 43
 	// maxLimb is the bound on the absolute value of limbs under which the kernels are proved.
 	maxLimb    = 0x90000000000
-	spillCount = 35
+	spillCount = 16
 )
 
 var constants = [...]float64{

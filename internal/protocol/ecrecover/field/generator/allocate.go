@@ -38,7 +38,8 @@ func (a *allocator) emit(next instruction) value {
 	return value(len(a.output) - 1)
 }
 
-// freeRegister makes room for one value. It evicts the one whose next use is farthest from index.
+// freeRegister makes room for one value. It evicts the one whose next use is farthest from index, and prefers
+// those that need no store.
 func (a *allocator) freeRegister(index int, pinned []value) {
 	if len(a.registers) < registerCount {
 		return
@@ -47,6 +48,9 @@ func (a *allocator) freeRegister(index int, pinned []value) {
 	maxDistance := -1
 	for _, candidate := range slices.Sorted(maps.Keys(a.registers)) {
 		distance := a.uses[candidate][0] - index
+		if _, isInMemory := a.reloads[candidate]; isInMemory {
+			distance *= 3
+		}
 		if distance > maxDistance && !slices.Contains(pinned, candidate) {
 			victim, maxDistance = candidate, distance
 		}

@@ -1,7 +1,7 @@
 // Command generator writes the vector kernels of package field into the working directory.
 //
-// For each formula it builds straight-line code (build.go), orders it (schedule.go), assigns registers (allocate.go),
-// proves the result (prove.go) and prints it (print.go). It writes nothing if a proof fails.
+// For each formula it builds straight-line code (build.go), assigns registers (allocate.go), proves the result
+// (prove.go) and prints it (print.go). It writes nothing if a proof fails.
 package main
 
 import (
@@ -14,7 +14,7 @@ import (
 func generateFiles() (map[string][]byte, error) {
 	var kernels []kernel
 	for _, formula := range formulas {
-		instructions := allocateRegisters(scheduleInstructions(buildInstructions(formula)))
+		instructions := allocateRegisters(buildInstructions(formula))
 		if err := proveKernel(formula, instructions, maxLimb); err != nil {
 			return nil, fmt.Errorf("kernel %s: %w", formula.name, err)
 		}

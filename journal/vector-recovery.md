@@ -60,7 +60,19 @@ Microseconds per signature on that Intel machine, first percentile of 2,000 pass
 | Affine coordinates and their check | 0.4 | 0.4 |
 | Sum | 10.1 | 13.9 |
 
-The medians were 15.7 and 21.9 while other work shared the cores, and libsecp256k1 then took 64 to 79. AVX2 was meant as an extra, but the first quiet machine that ran it had no AVX-512.
+The medians were 15.7 and 21.9 while other work shared the cores, and libsecp256k1 then took 64 to 79. AVX2 was meant as an extra, but the quiet machines that ran it had no AVX-512.
+
+On a quiet AMD Zen 3 virtual machine, the range of six runs, each the least of four timings:
+
+| Code | Passes of 32 | Passes of 8 |
+| --- | --- | --- |
+| libsecp256k1 | 52 to 56 | |
+| AVX2, columns in order | 13.8 to 14.1 | 14.5 to 15.2 |
+| Columns interleaved by a list scheduler that looks 8 operations ahead (2762937) | 14.6 to 15.0 | 15.6 to 16.2 |
+| 20 ahead | 15.7 to 16.3 | 17.1 to 17.9 |
+
+The scheduler was a wrong guess. `llvm-mca` had predicted that Zen 3 waits on the chains, and a gain of 20 to 28%. The real time follows the number of instructions, which its spills raise by a tenth.
+A third of the instructions are copies, because Go offers only the multiply-add that overwrites a factor. So 11 µs is met with AVX-512 on an undisturbed core, and missed with AVX2. Zen 5 was not measured.
 
 ## The proof
 

@@ -142,6 +142,7 @@ func (r *router) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
 		r.previousLeader, r.previousLeaderUntil = r.leader, now+r.genesis.Scale(silenceTimeout)
 	}
 	r.leader = leader
+	r.routes.chainRate = uint64(rate)
 	r.routes.extendProbing(now, r.genesis.Interval())
 	r.failRouteOfLostLeader(now)
 	return true
@@ -152,7 +153,7 @@ func (r *router) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
 func (r *router) failRouteOfLostLeader(now monotime.Time) {
 	if now < r.previousLeaderUntil && !r.upstream.isReachable(now, r.previousLeader) {
 		r.previousLeaderUntil = 0
-		r.routes.failRoute(&r.routes.routes[r.previousLeader])
+		r.routes.failSilentRoute(&r.routes.routes[r.previousLeader])
 		r.resendPayments(now, wire.Producer(r.previousLeader))
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// spreadPaymentsPerSecond is the chain's rate above which other nodes share the leader's signature checks, at the cost of one hop.
+	// spreadPaymentsPerSecond is the chain's rate above which payments are grouped and take routes.
 	spreadPaymentsPerSecond = 10_000
 	// spreadInFlightCount is the number of a gateway's payments in flight, but not parked, that has the same effect. It precedes the chain's rate when a load sets in.
 	spreadInFlightCount = 512
@@ -54,14 +54,18 @@ type route struct {
 	// slowRounds is the number of consecutive rounds in which the route was slow. isFailed is set from a failure until it is 0.
 	slowRounds int
 	isFailed   bool
+	// isSilent is set from the loss of a leader until its route answers again. Such a route is not even a last resort.
+	isSilent bool
 	// weight is the route's share of the payments, from minWeight to 1.
 	weight float64
 	// heldRounds is the rest of the hold after a failure, and nextHoldRounds the length of the next hold.
 	heldRounds, nextHoldRounds int
 	// virtualTime is the number of payments sent, divided by share, which is the weight that selectRoute last gave the route.
 	virtualTime, share float64
-	status             RouteStatus
-	flow               routeFlow
+	// checkRate is the CheckRate of the newest answer.
+	checkRate uint32
+	status    RouteStatus
+	flow      routeFlow
 }
 
 // RouteStatus counts what a gateway has sent through one checker under heavy load.
@@ -76,6 +80,7 @@ type RouteStatus struct {
 //  2. A route is slow while it lacks an answer that another route gave a full round ago. The comparison is
 //     relative, so a pause of the gateway or of the leader, which delays all routes alike, penalizes none.
 //  3. Payments go to the routes that are not slow, in proportion to their weights. Producers get some only while every verifier is slow.
+//     Followers get none while the leader can check them all, because a forwarded payment costs a third more.
 //  4. A route that stays slow has failed, and its payments are sent again.
 //
 // The number of payments in flight would be the wrong measure: a sender's payments on the fast routes wait at the leader for
@@ -93,6 +98,8 @@ type routeTable struct {
 	// peakDelayRounds is the recent peak of the best route's delay. The backlog of a stall takes unequal times on the routes.
 	peakDelayRounds float64
 	window          admissionWindow
+	// chainRate is the chain's payments per second. It lags behind a load that sets in.
+	chainRate uint64
 	// activeUntil ends the probes.
 	activeUntil monotime.Time
 	// virtualTime is that of the route that was selected last. A route that was unused resumes from it.
@@ -171,6 +178,12 @@ func (t *routeTable) failRoute(r *route) {
 	t.window.markPassed(&r.flow, r.flow.sentCount)
 }
 
+// failSilentRoute is failRoute for a route whose checker is unreachable.
+func (t *routeTable) failSilentRoute(r *route) {
+	t.failRoute(r)
+	r.isSilent = true
+}
+
 // getFailureRounds returns the number of slow rounds at which r has failed.
 func (t *routeTable) getFailureRounds(now monotime.Time, r *route) int {
 	rounds := failedSlowRounds + int(t.peakDelayRounds)
@@ -204,6 +217,8 @@ func (t *routeTable) observeAnswer(now monotime.Time, probe *wire.RouteProbe) {
 	for index := range t.routes {
 		if r := &t.routes[index]; r.checker == probe.Checker {
 			r.answeredRound, r.progressRound = max(r.answeredRound, probe.Round), t.round
+			r.checkRate = probe.CheckRate
+			r.isSilent = false
 			t.window.observeAnswer(now, probe.Round, &r.flow, monotime.FromMicroseconds(probe.QueueTime))
 		}
 	}
@@ -214,14 +229,21 @@ func (t *routeTable) isMeasuring(now monotime.Time) bool {
 	return now < t.activeUntil && t.window.passedRound >= t.firstRound && t.round-t.window.passedRound < roundHistoryLength
 }
 
-// selectRoute returns the route of the next Submit, or nil if no probe has come back yet.
+// canCheckAll reports whether r has kept up, and its checker has the CPU time for a known rate of the chain.
+func (t *routeTable) canCheckAll(r *route) bool {
+	hasKeptUp := r.answeredRound != 0 && r.slowRounds == 0 && r.heldRounds == 0 && r.weight == 1
+	return hasKeptUp && t.chainRate >= spreadPaymentsPerSecond && t.chainRate <= uint64(r.checkRate)
+}
+
+// selectRoute returns the route of the next Submit, or nil if none is usable.
 func (t *routeTable) selectRoute(leader uint8) (selected *route) {
+	needsFollowers := !t.canCheckAll(&t.routes[leader])
 	for _, allowsHeld := range [...]bool{false, true} {
 		producerShare := 1.0
 		// The verifiers come first.
 		for index := len(t.routes) - 1; index >= 0; index-- {
 			r := &t.routes[index]
-			if r.answeredRound == 0 || r.slowRounds > 0 {
+			if r.answeredRound == 0 || r.slowRounds > 0 || r.isSilent {
 				continue
 			}
 			switch r.share = r.weight; {
@@ -229,8 +251,10 @@ func (t *routeTable) selectRoute(leader uint8) (selected *route) {
 				producerShare = 0
 			case r.checker == wire.Producer(leader):
 				r.share *= producerShare * leaderWeightFactor
-			default:
+			case needsFollowers:
 				r.share *= producerShare
+			default:
+				r.share = 0
 			}
 			if r.heldRounds > 0 && !allowsHeld {
 				continue

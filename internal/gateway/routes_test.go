@@ -15,6 +15,7 @@ type routeRig struct {
 	// delayRounds holds the number of rounds that each checker's answers take.
 	delayRounds map[wire.NodeID]uint64
 	failed      []wire.NodeID
+	checkRate   uint32
 }
 
 // deadDelayRounds is longer than any test.
@@ -31,7 +32,8 @@ func (r *routeRig) runRounds(roundCount int) {
 	for range roundCount {
 		r.failed = append(r.failed, r.startRound(0)...)
 		for _, status := range r.listStatuses() {
-			r.observeAnswer(0, &wire.RouteProbe{Checker: status.Checker, Round: r.round - r.delayRounds[status.Checker]})
+			round := r.round - r.delayRounds[status.Checker]
+			r.observeAnswer(0, &wire.RouteProbe{Checker: status.Checker, Round: round, CheckRate: r.checkRate})
 		}
 	}
 }
@@ -142,4 +144,40 @@ func TestFailureOfOneRouteDoesNotSpreadToOneThatDrains(t *testing.T) {
 	rig.delayRounds[wire.Producer(1)] = 3
 	rig.runRounds(drainingSlowRounds)
 	require.Equal(t, []wire.NodeID{wire.Producer(2)}, rig.failed)
+}
+
+func TestFollowersCheckOnlyWhatTheLeaderCannot(t *testing.T) {
+	rig := newRouteRig()
+	rig.checkRate = 100_000
+	rig.runRounds(1)
+	rig.chainRate = 100_000
+	rig.requireShares(t, 1, 0, 0)
+	for _, chainRate := range []uint64{100_001, spreadPaymentsPerSecond - 1} {
+		rig.chainRate = chainRate
+		rig.requireShares(t, 0.2, 0.4, 0.4)
+	}
+
+	rig.chainRate = 50_000
+	rig.delayRounds[wire.Producer(0)] = deadDelayRounds
+	rig.runRounds(2 + failedSlowRounds)
+	require.Equal(t, []wire.NodeID{wire.Producer(0)}, rig.failed)
+	rig.requireShares(t, 0, 0.5, 0.5)
+	rig.delayRounds[wire.Producer(0)] = 0
+	rig.runRounds(minHoldRounds + 1/weightStep)
+	rig.requireShares(t, 1, 0, 0)
+}
+
+// A leader's own route gives the last answer before its loss, which makes all the other routes slow.
+func TestRouteOfALostLeaderIsNoLastResort(t *testing.T) {
+	rig := newRouteRig()
+	rig.delayRounds = map[wire.NodeID]uint64{wire.Producer(0): deadDelayRounds, wire.Producer(1): deadDelayRounds}
+	rig.runRounds(1)
+	rig.delayRounds[wire.Producer(2)] = deadDelayRounds
+	rig.runRounds(7)
+	rig.failSilentRoute(&rig.routes[2])
+	require.Nil(t, rig.selectRoute(0))
+
+	rig.delayRounds[wire.Producer(2)] = 0
+	rig.runRounds(1)
+	rig.requireShares(t, 0, 0, 1)
 }

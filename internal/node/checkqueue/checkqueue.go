@@ -72,6 +72,7 @@ type Options struct {
 type Queue struct {
 	Options
 	checkedCount prometheus.Counter
+	cost         costMeter
 	Trial        checkTrial
 	// advancedAt is when the oldest unfinished job last made progress or became the oldest, or nil if there is none.
 	// It is read without the lock, which a preempted worker may hold.

@@ -1,6 +1,8 @@
 package checkqueue
 
 import (
+	"time"
+
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -52,7 +54,9 @@ func (q *Queue) checkChunks(chunks []chunk) {
 		}
 		checks = c.appendChecks(checks)
 	}
+	startedAt := time.Now()
 	chain.CheckPayments(q.Genesis, checks)
+	duration := time.Since(startedAt)
 	recoveryCount := 0
 	for _, c := range chunks {
 		submissions := c.getSubmissions()
@@ -71,4 +75,5 @@ func (q *Queue) checkChunks(chunks []chunk) {
 		checks = checks[len(submissions):]
 	}
 	q.checkedCount.Add(float64(recoveryCount))
+	q.cost.recordChecks(recoveryCount, duration)
 }

@@ -12,6 +12,9 @@ import (
 func (q *Queue) deliverJob(job *verifyJob) {
 	if job.isProbe {
 		job.submit.RouteProbe.QueueTime += monotime.ToMicroseconds(time.Since(job.queuedAt))
+		if job.submit.RouteProbe.Checker == q.Self {
+			job.submit.RouteProbe.CheckRate = q.cost.computeRate(cap(q.wake) + 1)
+		}
 	}
 	var refusals []wire.Refusal
 	valid := job.submit.Payments[:0]

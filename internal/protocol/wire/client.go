@@ -165,6 +165,8 @@ type RouteProbe struct {
 	Round uint64 `proto:"2"`
 	// QueueTime is how long the probe has waited for the signature check and for the leader's sequencer.
 	QueueTime Microseconds `proto:"3"`
+	// CheckRate is the number of payments per second that Checker can check beside a leader's work, or 0 if unknown.
+	CheckRate uint32 `proto:"4"`
 }
 
 // Submission is one payment in a Submit.

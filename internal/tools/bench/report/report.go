@@ -188,7 +188,7 @@ func (r *Report) addPayments(history *checker.History) {
 		payment := &history.Payments[index]
 		outcomeCounts[payment.Outcome]++
 		r.ResendCount += max(0, int(payment.AttemptCount)-1)
-		if payment.Outcome < checker.OutcomeInvalid && payment.Flags&(checker.FlagFailed|checker.FlagHeld) != 0 && payment.Flags&checker.FlagConflict == 0 {
+		if isStranded(history.Payments, index) {
 			r.StrandedCount++
 		}
 		if payment.Outcome.IsConfirmed() && payment.AnsweredAt() <= history.Duration {
@@ -376,4 +376,18 @@ func summarizeUsage(processes []checker.Usage) []RoleUsage {
 		role.MemoryBytes, role.MaxMemoryBytes = role.MemoryBytes+process.PeakMemoryBytes, max(role.MaxMemoryBytes, process.PeakMemoryBytes)
 	}
 	return roles
+}
+
+// isStranded reports whether the resends of the payment at index ended without an answer. The second copy of a
+// duplicate is never resent, so it counts only if the first is stranded too.
+func isStranded(payments []checker.Payment, index int) bool {
+	payment := &payments[index]
+	wasDelayed := payment.Flags&(checker.FlagFailed|checker.FlagHeld) != 0
+	if payment.Outcome >= checker.OutcomeInvalid || !wasDelayed || payment.Flags&checker.FlagConflict != 0 {
+		return false
+	}
+	neighbors := payments[max(0, index-1):min(len(payments), index+2)]
+	return !slices.ContainsFunc(neighbors, func(other checker.Payment) bool {
+		return other.Hash == payment.Hash && other.Outcome >= checker.OutcomeInvalid
+	})
 }

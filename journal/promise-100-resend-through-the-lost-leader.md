@@ -9,3 +9,4 @@ It showed in the scenarios `leader-pause` and `leader-kill` at 15,000 payments/s
 A trace of the resends named the route.
 
 That route is now unusable until a probe on it is answered. With no usable route, payments go straight to the leader. `TestRouteOfALostLeaderIsNoLastResort` failed without the fix.
+Six runs with the fix, on four shared cores, had no delay of 1 s. The worst latency was 239 to 270 ms in five, and 657 ms in one, which was not traced.

@@ -10,6 +10,6 @@
 
 The archive protocol is not negotiated, so the check requires the same one. A release that serves two must widen it.
 
-**Result.** `TestRollingUpgradeAndItsRollbackInterruptNoPayment` upgrades 11 nodes to a build with a later message version and back, at 100 payments/s on four busy cores. The longest pause of preconfirmations was 230 ms.
+**Result.** `TestRollingUpgradeAndItsRollbackInterruptNoPayment` upgrades 11 nodes to a build with a later message version and back, at 100 payments/s on four busy cores. The longest pauses of three runs were 230, 211 and 126 ms.
 
 **Limits.** Both builds of the test encode the same bytes, because only one message version exists. Its clients retry at another gateway themselves, with no load balancer.

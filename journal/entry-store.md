@@ -92,3 +92,6 @@ A store whose last segment filled at 20 MiB/s or more therefore only allocates t
 | 40 MB/s | 1.0 to 2.4 | 80, 34, 7.2, 28, 12, 31 | 0.5 to 2.6 | 6.4, 16, 103, 19, 16, 14 |
 
 The noise hides any change of the latency. What is certain is that the bytes halve, so the threshold is above the first row.
+
+End to end it gained nothing measurable. At 250,000/s on a quiet machine, three alternating runs of eac990d and be1879e had a p99 of a miss, 139 and 126 ms before, and 113, 135 and 207 ms after.
+The miss came with a lag of 1.5 s in the load generator. The change stays for the disk's bandwidth and wear.

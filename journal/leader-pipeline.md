@@ -75,4 +75,7 @@ The default devnet on the quiet machine, 2762937, three runs of 10 s: p50 16.5, 
 | After a handover | 31/50 | 33/49 | 32/50 | 28/65 | 18/39 | 14/21 | 15/24 | 14/21 |
 
 The tail is the first 100 to 200 ms after every seal, and a handover adds little. The guess was that three producers write the block to one disk then. On four busy cores, with blocks of 13 MB, a devnet on tmpfs
-lost only the part after 50 ms, and a pause of 5 ms after each chunk of the block made the p99 worse (89 and 97 ms against 64 and 54). So the disk is at most half of it, and the rest is not explained.
+lost only the part after 50 ms, and a pause of 5 ms after each chunk of the block made the p99 worse (89 and 97 ms against 64 and 54).
+
+At 250,000/s on the quiet machine (eac990d and be1879e), six runs on tmpfs had a p99 of 94 to 157 ms. Five on the disk had 113 to 207, and a sixth collapsed. **So the guess was wrong: the disk is not the main cause.**
+The slow phase lasted up to 500 ms there, which is about 2 µs per payment of the block at both rates. That fits one goroutine's work on each final block, such as the index or the bench's fetch of the block. Which one is not known.

@@ -15,7 +15,7 @@ import (
 // A leader refuses an envelope with wire.RefusalNonceTooLow if its nonce is used or it has expired. Either tells the
 // payer to sign again, which is safe only if no hash of the same intent has executed or ever will. So:
 //
-//  1. awaitFinalVerdict waits until the reason holds in the final chain. From then on no hash of the intent can execute.
+//  1. awaitFinalVerdict waits until the reason holds in the final chain. Then no hash of the intent can execute.
 //  2. startIntentLookup searches the view and the history for the intent ID.
 //  3. The payment itself gives the original outcome. Another hash is named in the refusal, and in a rejection notice.
 

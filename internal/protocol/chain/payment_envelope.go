@@ -86,7 +86,13 @@ func parseEnvelope(genesis *Genesis, raw []byte) (*Payment, error) {
 // signer can give its intent another hash.
 func checkEnvelopeSignatures(content *envelope.Envelope, chainID uint64) error {
 	if content.ChainID != chainID {
-		return fmt.Errorf("%w: %w: have %d want %d", ErrInvalidSender, types.ErrInvalidChainId, content.ChainID, chainID)
+		return fmt.Errorf(
+			"%w: %w: have %d want %d",
+			ErrInvalidSender,
+			types.ErrInvalidChainId,
+			content.ChainID,
+			chainID,
+		)
 	}
 	if content.IsSponsored && len(content.FeePayerSignature) == 0 {
 		return fmt.Errorf("%w: feePayerSignature is missing, and the sender has signed for one", envelope.ErrInvalid)
@@ -173,7 +179,11 @@ func (p *Payment) setEnvelopeSigners(content *envelope.Envelope, digest common.H
 		feePayer = sender
 	}
 	p.Sender = sender
-	p.Envelope = &SignedEnvelope{Envelope: content, FeePayer: feePayer, IntentID: envelope.ComputeIntentID(digest, sender)}
+	p.Envelope = &SignedEnvelope{
+		Envelope: content,
+		FeePayer: feePayer,
+		IntentID: envelope.ComputeIntentID(digest, sender),
+	}
 }
 
 // GetFeePayer returns the payer of the fee of a payment whose signers are set, or that a batch holds.

@@ -68,7 +68,9 @@ func (e *Effects) Logs(signed []byte) iter.Seq[Log] {
 		for index := 0; ; index++ {
 			for len(events) > 0 && (int(events[0].TransferCount) <= index || index == len(e.Transfers)) {
 				event := &events[0]
-				if !yield(Log{Address: event.Address, Topics: event.Topics, Data: event.Data, TransferIndex: NoTransfer}) {
+				if !yield(
+					Log{Address: event.Address, Topics: event.Topics, Data: event.Data, TransferIndex: NoTransfer},
+				) {
 					return
 				}
 				events = events[1:]

@@ -81,8 +81,10 @@ func (e *Envelope) decodeCalls(calls rlplist.Reader) error {
 		call.Input = fields.ReadString()
 		calls.RecordError(fields.CheckEnd())
 		if len(to) != common.AddressLength {
-			calls.RecordError(fmt.Errorf("%w: calls[%d].to has %d bytes, expected %d; contract creation is not supported",
-				ErrInvalid, index, len(to), common.AddressLength))
+			calls.RecordError(
+				fmt.Errorf("%w: calls[%d].to has %d bytes, expected %d; contract creation is not supported",
+					ErrInvalid, index, len(to), common.AddressLength),
+			)
 		}
 		copy(call.To[:], to)
 	}

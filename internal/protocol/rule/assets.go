@@ -103,7 +103,8 @@ func (x *Executor) callCreateAsset(call invocation) error {
 }
 
 func (x *Executor) setText(asset uint32, firstIndex int, field, text string, maxBytes int) error {
-	if len(text) == 0 || len(text) > maxBytes || !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+	if len(text) == 0 || len(text) > maxBytes || !utf8.ValidString(text) ||
+		strings.ContainsFunc(text, unicode.IsControl) {
 		return fmt.Errorf("%w: %s is %.80q, expected 1 to %d bytes of UTF-8 without control characters",
 			ErrInvalidCall, field, text, maxBytes)
 	}

@@ -211,7 +211,11 @@ func (x *Executor) checkReceiver(receiver *common.Address) error {
 // checkAccount refuses an address for which nobody has a key.
 func checkAccount(address *common.Address) error {
 	if *address == (common.Address{}) || contract.IsReserved(address) {
-		return fmt.Errorf("%w: %s is the zero address or a reserved one, expected an account", ErrInvalidCall, address.Hex())
+		return fmt.Errorf(
+			"%w: %s is the zero address or a reserved one, expected an account",
+			ErrInvalidCall,
+			address.Hex(),
+		)
 	}
 	return nil
 }

@@ -148,7 +148,15 @@ func (c *testChain) parseEnvelope(sender, feePayer common.Address, content envel
 func (c *testChain) parseLegacy(sender common.Address, nonce uint64, call envelope.Call) *chain.Payment {
 	c.serial++
 	payment, err := chain.ParsePayment(c.genesis, chain.MustEncodeRLP([]any{
-		nonce, uint64(1), uint64(1 << 24), call.To, &call.Value, call.Input, 35 + 2*c.genesis.ChainID, c.serial, uint64(1),
+		nonce,
+		uint64(1),
+		uint64(1 << 24),
+		call.To,
+		&call.Value,
+		call.Input,
+		35 + 2*c.genesis.ChainID,
+		c.serial,
+		uint64(1),
 	}))
 	require.NoError(c.t, err)
 	payment.Sender = sender

@@ -279,10 +279,24 @@ func (x *Executor) NewExpiry(timerKey effects.Key) *chain.Payment {
 // encodeExpiry returns an EIP-1559 transaction with no gas and no signature, which Ethereum's tools can read and no
 // node accepts from a client. Its nonce is expiresAt, so each hold has another hash.
 func (x *Executor) encodeExpiry(held *hold) []byte {
-	input := bytes.Join([][]byte{contract.Holds.Methods["expire"].ID, convertToTopic(held.payer).Bytes(), held.id[:]}, nil)
+	input := bytes.Join(
+		[][]byte{contract.Holds.Methods["expire"].ID, convertToTopic(held.payer).Bytes(), held.id[:]},
+		nil,
+	)
 	const zero = uint64(0)
 	fields := []any{
-		x.Block.ChainID, held.expiresAt, zero, zero, zero, contract.HoldsAddress, zero, input, []any{}, zero, zero, zero,
+		x.Block.ChainID,
+		held.expiresAt,
+		zero,
+		zero,
+		zero,
+		contract.HoldsAddress,
+		zero,
+		input,
+		[]any{},
+		zero,
+		zero,
+		zero,
 	}
 	return append([]byte{types.DynamicFeeTxType}, chain.MustEncodeRLP(fields)...)
 }
@@ -296,7 +310,10 @@ func (x *Executor) executeExpiry(payment *chain.Payment) error {
 	held := x.loadHold(call.getAddress(0), common.Hash(call.getWord(1)))
 	isDue := !held.amount.IsZero() && uint64(held.expiresAt) <= x.Block.Timestamp
 	if !isDue || !bytes.Equal(payment.Raw, x.encodeExpiry(&held)) {
-		return fmt.Errorf("%w: the payment is not the expiry of an open hold whose expiresAt has passed", ErrInvalidHold)
+		return fmt.Errorf(
+			"%w: the payment is not the expiry of an open hold whose expiresAt has passed",
+			ErrInvalidHold,
+		)
 	}
 	if err := x.refundHold(&held, "HoldExpired"); err != nil {
 		return err

@@ -128,7 +128,13 @@ func (s *scenario) drawStep(sender common.Address) step {
 		return step{newTransfer(other, amount), func(m *model) bool { return m.move(native, sender, other, amount) }}
 	case kind == 1:
 		calls := []envelope.Call{
-			newCall(dollar, "transfer", other, amount), newCall(dollar, "transferWithMemo", other, amount, common.Hash{7}),
+			newCall(
+				dollar,
+				"transfer",
+				other,
+				amount,
+			),
+			newCall(dollar, "transferWithMemo", other, amount, common.Hash{7}),
 		}
 		return step{calls[s.random.IntN(2)], func(m *model) bool { return m.move(dollar, sender, other, amount) }}
 	case kind == 2:
@@ -189,12 +195,18 @@ func (s *scenario) drawHoldStep(sender, other common.Address, amount int) step {
 	switch s.random.IntN(4) {
 	case 0:
 		id.owner = sender
-		held := modelHold{other, []common.Address{native, dollar}[s.random.IntN(2)], amount, s.model.now + s.random.Uint64N(9)}
+		held := modelHold{
+			other,
+			[]common.Address{native, dollar}[s.random.IntN(2)],
+			amount,
+			s.model.now + s.random.Uint64N(9),
+		}
 		call := newCall(contract.HoldsAddress, "authorize", encodedID, other, held.asset, amount, held.expiresAt)
 		return step{call, func(m *model) bool {
 			isFree := m.getHold(id) == modelHold{}
 			m.holds[id] = held
-			return isFree && amount > 0 && held.expiresAt > m.now && !m.isFrozen[other] && m.debit(held.asset, sender, amount)
+			return isFree && amount > 0 && held.expiresAt > m.now && !m.isFrozen[other] &&
+				m.debit(held.asset, sender, amount)
 		}}
 	case 1:
 		return step{newCall(contract.HoldsAddress, "release", other, encodedID), func(m *model) bool {
@@ -278,7 +290,11 @@ func (s *scenario) executeBatch() (payments []*chain.Payment) {
 	}
 	for range 1 + s.random.IntN(25) {
 		sent := s.drawEnvelope()
-		payment := s.parseEnvelope(sent.sender, []common.Address{sent.sender, s.drawAccount()}[s.random.IntN(2)], sent.content)
+		payment := s.parseEnvelope(
+			sent.sender,
+			[]common.Address{sent.sender, s.drawAccount()}[s.random.IntN(2)],
+			sent.content,
+		)
 		if len(sent.steps) == 1 && sent.content.NonceKey.IsZero() && sent.content.ValidBefore == 0 {
 			payment = s.parseLegacy(sent.sender, sent.content.Nonce, sent.steps[0].call)
 		}
@@ -308,7 +324,11 @@ func (s *scenario) requireStateOfModel() {
 		require.Equal(t, m.allowances[grant{account, spender}], s.readInteger(dollar, "allowance", account, spender))
 		require.Equal(t, m.isFrozen[account], s.read(contract.AuthorityAddress, "isFrozen", account)[0])
 		for number := range modelHoldIDCount {
-			require.Equal(t, m.nonces[numbered{account, number}], s.read(contract.NoncesAddress, "getNonce", account, number)[0])
+			require.Equal(
+				t,
+				m.nonces[numbered{account, number}],
+				s.read(contract.NoncesAddress, "getNonce", account, number)[0],
+			)
 			held := s.read(contract.HoldsAddress, "getHold", account, common.Hash{byte(number)})
 			actual := modelHold{
 				held[0].(common.Address), held[1].(common.Address), int(held[2].(*big.Int).Int64()), held[3].(uint64),
@@ -361,7 +381,11 @@ func (l receiptList) EncodeIndex(index int, buffer *bytes.Buffer) {
 func (s *scenario) reloadLedger(state *ledger.Ledger) *ledger.Ledger {
 	header := s.header
 	header.Kind = chain.KindSeal
-	seal := chain.NewSeal(header, &chain.SealParameters{Genesis: s.genesis, Parent: s.genesis.BuildSeal().Seal()}, chain.NullSigner{})
+	seal := chain.NewSeal(
+		header,
+		&chain.SealParameters{Genesis: s.genesis, Parent: s.genesis.BuildSeal().Seal()},
+		chain.NullSigner{},
+	)
 	var snapshot bytes.Buffer
 	require.NoError(s.t, state.WriteSnapshot(&snapshot, seal, state.Checkpoint()))
 	loaded, _, err := ledger.ReadSnapshot(&snapshot, s.genesis)
@@ -370,8 +394,15 @@ func (s *scenario) reloadLedger(state *ledger.Ledger) *ledger.Ledger {
 }
 
 // finishBlock gives the payments since start to a follower, a replay and an audit, which must all get the same state.
-func (s *scenario) finishBlock(payments []*chain.Payment, start ledger.Version, parent *chain.Lattice, others *[3]*ledger.Ledger) {
-	batch, err := chain.DecodeEntry(chain.NewBatch(s.header, payments, new(chain.Accumulator), chain.NullSigner{}).Encoded)
+func (s *scenario) finishBlock(
+	payments []*chain.Payment,
+	start ledger.Version,
+	parent *chain.Lattice,
+	others *[3]*ledger.Ledger,
+) {
+	batch, err := chain.DecodeEntry(
+		chain.NewBatch(s.header, payments, new(chain.Accumulator), chain.NullSigner{}).Encoded,
+	)
 	require.NoError(s.t, err)
 	builder := commitment.NewBuilder()
 	builder.Reset(parent)
@@ -398,7 +429,11 @@ func (s *scenario) finishBlock(payments []*chain.Payment, start ledger.Version, 
 func TestLedgerMatchesModel(t *testing.T) {
 	eventCounts, refusalCount := map[common.Hash]int{}, 0
 	for seed := range uint64(12) {
-		s := &scenario{testChain: newTestChain(t, nil), random: rand.New(rand.NewPCG(seed, 0)), eventCounts: eventCounts}
+		s := &scenario{
+			testChain:   newTestChain(t, nil),
+			random:      rand.New(rand.NewPCG(seed, 0)),
+			eventCounts: eventCounts,
+		}
 		s.createDollar(2000)
 		s.model = model{
 			now: startTime, supply: 2000, balances: map[holding]int{{dollar, alice}: 2000}, allowances: map[grant]int{},
@@ -430,7 +465,13 @@ func TestLedgerMatchesModel(t *testing.T) {
 	}
 	for _, of := range []map[string]abi.Event{contract.Authority.Events, contract.Asset.Events, contract.Holds.Events} {
 		for name, event := range of {
-			require.True(t, eventCounts[event.ID] > 10 || name == "AssetCreated", "%d events %s", eventCounts[event.ID], name)
+			require.True(
+				t,
+				eventCounts[event.ID] > 10 || name == "AssetCreated",
+				"%d events %s",
+				eventCounts[event.ID],
+				name,
+			)
 		}
 	}
 	require.Greater(t, refusalCount, 1000)

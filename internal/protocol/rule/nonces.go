@@ -75,8 +75,13 @@ func (x *Executor) useNonce(content *envelope.Envelope) error {
 // a chain never fall, so one of the two always does.
 func (x *Executor) useExpiringNonce(validBefore uint64) error {
 	if validBefore-x.Block.Timestamp > envelope.MaxExpiringNonceSeconds || validBefore > maxExpiry {
-		return fmt.Errorf("%w: validBefore is %d, and an expiring nonce allows at most %d s after the block's timestamp, %d",
-			ErrNotYetValid, validBefore, envelope.MaxExpiringNonceSeconds, x.Block.Timestamp)
+		return fmt.Errorf(
+			"%w: validBefore is %d, and an expiring nonce allows at most %d s after the block's timestamp, %d",
+			ErrNotYetValid,
+			validBefore,
+			envelope.MaxExpiringNonceSeconds,
+			x.Block.Timestamp,
+		)
 	}
 	minute, end := getPeriod(validBefore, secondsPerMinute)
 	senderCounter := effects.NewAccountKey(kindExpiringNonceCount, minute, &x.result.Sender)
@@ -90,8 +95,10 @@ func (x *Executor) useExpiringNonce(validBefore uint64) error {
 	}
 	chainCounter := effects.NewAccountKey(kindExpiringNonceCount, minute, &common.Address{})
 	if !x.tryIncrement(chainCounter, recordCount, MaxChainExpiringRecordsPerMinute, end) {
-		return fmt.Errorf("%w: the chain has too many expiring nonces with a validBefore in the same minute; use nonce keys",
-			ErrLimit)
+		return fmt.Errorf(
+			"%w: the chain has too many expiring nonces with a validBefore in the same minute; use nonce keys",
+			ErrLimit,
+		)
 	}
 	x.setRecord(getExpiringNonceKey(&x.result.IntentID), uint256.Int{1}, uint32(validBefore))
 	return nil

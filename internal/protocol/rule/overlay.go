@@ -103,7 +103,8 @@ func (x *Executor) tryIncrement(key effects.Key, increment, limit uint64, expire
 // findBalance returns an element of balances, or nil.
 func (x *Executor) findBalance(owner *common.Address, asset uint32) *uint256.Int {
 	for index := range x.balances {
-		if loaded := &x.balances[index]; loaded.asset == asset && loaded.owner[0] == owner[0] && loaded.owner == *owner {
+		if loaded := &x.balances[index]; loaded.asset == asset && loaded.owner[0] == owner[0] &&
+			loaded.owner == *owner {
 			return &loaded.amount
 		}
 	}

@@ -53,5 +53,7 @@ func prefetchAssetCall(payment *chain.Payment, to *common.Address, input []byte,
 	if isFirst {
 		state.AddRecord(effects.NewAccountKey(effects.KindBalance, asset, &payment.Sender))
 	}
-	state.AddRecord(effects.NewAccountKey(effects.KindBalance, asset, (*common.Address)(input[selectorBytes+addressOffset:])))
+	state.AddRecord(
+		effects.NewAccountKey(effects.KindBalance, asset, (*common.Address)(input[selectorBytes+addressOffset:])),
+	)
 }

@@ -13,8 +13,8 @@ import (
 // The reasons of a RefusalError, beside chain.ErrFeeCapTooLow and go-ethereum's ErrTxTypeNotSupported. The message of a
 // refusal starts with one of their texts, on which clients match. The first three are go-ethereum's.
 //
-// ErrNonceTooLow, ErrExpired and ErrRejected hold in every later state. A message states no balance, nonce, allowance or
-// hold that the sender has no part in.
+// ErrNonceTooLow, ErrExpired and ErrRejected hold in every later state. A message states no balance, nonce, allowance
+// or hold that the sender has no part in.
 var (
 	ErrNonceTooLow       = errors.New("nonce too low")
 	ErrNonceTooHigh      = errors.New("nonce too high")

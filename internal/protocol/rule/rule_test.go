@@ -31,7 +31,12 @@ func newCreateAsset(name, symbol string) envelope.Call {
 
 func (c *testChain) sendExpiring(sender common.Address, nonce, validBefore uint64) error {
 	return c.ledger.Execute(c.parseEnvelope(sender, sender, envelope.Envelope{
-		Calls: []envelope.Call{newTransfer(bob, 1)}, NonceKey: envelope.ExpiringNonceKey, Nonce: nonce, ValidBefore: validBefore,
+		Calls: []envelope.Call{
+			newTransfer(bob, 1),
+		},
+		NonceKey:    envelope.ExpiringNonceKey,
+		Nonce:       nonce,
+		ValidBefore: validBefore,
 	}))
 }
 
@@ -89,7 +94,9 @@ func TestRefusalsStateNoBalanceOfAnotherAccount(t *testing.T) {
 	_, err := c.send(bob, newCall(dollar, "transferFrom", alice, bob, 9000))
 	require.ErrorIs(t, err, rule.ErrInsufficientFunds)
 	require.NotContains(t, err.Error(), "7777")
-	err = c.ledger.Execute(c.parseEnvelope(bob, getAccount(9), envelope.Envelope{Calls: []envelope.Call{newTransfer(bob, 0)}}))
+	err = c.ledger.Execute(
+		c.parseEnvelope(bob, getAccount(9), envelope.Envelope{Calls: []envelope.Call{newTransfer(bob, 0)}}),
+	)
 	require.ErrorIs(t, err, rule.ErrInsufficientFunds)
 	require.NotContains(t, err.Error(), "8888")
 }
@@ -118,7 +125,11 @@ func TestAssetHasItsMetadataAndLogsInTheOrderOfTheCalls(t *testing.T) {
 		require.NoError(t, err)
 		names = append(names, event.Name)
 	}
-	require.Equal(t, []string{"AssetCreated", "Transfer", "Approval", "Transfer", "Transfer", "TransferWithMemo"}, names)
+	require.Equal(
+		t,
+		[]string{"AssetCreated", "Transfer", "Approval", "Transfer", "Transfer", "TransferWithMemo"},
+		names,
+	)
 	require.Equal(t, common.Hash{7}, last.Topics[3])
 	require.Equal(t, 3, last.TransferIndex)
 }
@@ -143,14 +154,25 @@ func TestWithoutAnAuthorityNobodyHasItsPowers(t *testing.T) {
 }
 
 func TestFreePaymentsNeedTheMinimumBalance(t *testing.T) {
-	c := newTestChain(t, func(genesis *chain.Genesis) { genesis.BaseFee, genesis.MinimumBalance = 0, uint256.NewInt(1000) })
+	c := newTestChain(
+		t,
+		func(genesis *chain.Genesis) { genesis.BaseFee, genesis.MinimumBalance = 0, uint256.NewInt(1000) },
+	)
 	poor, exact := getAccount(8), getAccount(9)
 	c.mustSend(alice, newTransfer(poor, 999), newTransfer(exact, 1000))
-	require.ErrorContains(t, c.ledger.Execute(c.parseLegacy(poor, 0, newTransfer(bob, 1))), "a balance of at least 1000")
+	require.ErrorContains(
+		t,
+		c.ledger.Execute(c.parseLegacy(poor, 0, newTransfer(bob, 1))),
+		"a balance of at least 1000",
+	)
 	_, err := c.send(poor, newTransfer(bob, 0))
 	require.ErrorIs(t, err, rule.ErrInsufficientFunds)
 
-	require.NoError(t, c.ledger.Execute(c.parseLegacy(exact, 0, newTransfer(bob, 1000))), "a whole balance can be spent")
+	require.NoError(
+		t,
+		c.ledger.Execute(c.parseLegacy(exact, 0, newTransfer(bob, 1000))),
+		"a whole balance can be spent",
+	)
 	sponsored := c.parseEnvelope(poor, alice, envelope.Envelope{Calls: []envelope.Call{newTransfer(bob, 999)}})
 	require.NoError(t, c.ledger.Execute(sponsored))
 	require.Equal(t, openingBalance+1999, c.getBalance(native, bob))
@@ -182,7 +204,8 @@ type countingState struct {
 }
 
 func (s countingState) GetRecord(key effects.Key) effects.Record {
-	if account := *key.GetAccount(); key.GetKind() >= effects.FirstRuleKind && slices.Contains([]common.Address{{}, alice}, account) {
+	if account := *key.GetAccount(); key.GetKind() >= effects.FirstRuleKind &&
+		slices.Contains([]common.Address{{}, alice}, account) {
 		if record := s.testChain.GetRecord(key); record.Value.IsZero() {
 			return effects.Record{Value: uint256.Int{s.count}}
 		}
@@ -281,7 +304,11 @@ func TestAuditRefusesEffectsThatTheRuleDoesNotGive(t *testing.T) {
 	early := c.header
 	c.advanceTime(10)
 	expiry := *c.ledger.ExpireHold()
-	require.NoError(t, new(types.Transaction).UnmarshalBinary(expiry.Raw), "go-ethereum reads a block that has an expiry")
+	require.NoError(
+		t,
+		new(types.Transaction).UnmarshalBinary(expiry.Raw),
+		"go-ethereum reads a block that has an expiry",
+	)
 	_, err := chain.ParsePayment(c.genesis, expiry.Raw)
 	require.ErrorIs(t, err, chain.ErrInvalidSender, "no client can submit one")
 	require.NoError(t, audit(c.header, expiry))

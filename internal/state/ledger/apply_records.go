@@ -37,7 +37,10 @@ func (l *Ledger) applyAssetTransfer(transfer *effects.Transfer) error {
 	return nil
 }
 
-func (l *Ledger) findBalance(asset uint32, owner *common.Address) (key effects.Key, index uint32, record effects.Record) {
+func (l *Ledger) findBalance(
+	asset uint32,
+	owner *common.Address,
+) (key effects.Key, index uint32, record effects.Record) {
 	key = effects.NewAccountKey(effects.KindBalance, asset, owner)
 	index = l.records.table.findKey(&key)
 	if index != noIndex {

@@ -104,8 +104,8 @@ func (l *Ledger) prefetchCalls(payments []*chain.Payment) {
 	l.prefetchQueue.flush()
 }
 
-// decodeRows returns the effects of count rows of records from first on, and prefetches what they change. They are valid
-// until the next call.
+// decodeRows returns the effects of count rows of records from first on, and prefetches what they change. They are
+// valid until the next call.
 func (l *Ledger) decodeRows(records *chain.RecordTable, first, count int) []effects.Effects {
 	if l.groupEffects == nil {
 		l.groupEffects = make([]effects.Effects, PrefetchPaymentCount)

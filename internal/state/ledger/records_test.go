@@ -27,7 +27,11 @@ func loadSnapshot(t *testing.T, ledger *Ledger, at Version) *Ledger {
 	var buffer bytes.Buffer
 	require.NoError(t, ledger.WriteSnapshot(&buffer, makeSealOfVersion2(ledger), at))
 	require.NoError(t, VerifySnapshot(bytes.NewReader(buffer.Bytes()), ledger.genesis))
-	require.ErrorIs(t, VerifySnapshot(bytes.NewReader(buffer.Bytes()[:buffer.Len()-1]), ledger.genesis), ErrCorruptSnapshot)
+	require.ErrorIs(
+		t,
+		VerifySnapshot(bytes.NewReader(buffer.Bytes()[:buffer.Len()-1]), ledger.genesis),
+		ErrCorruptSnapshot,
+	)
 	loaded, _, err := ReadSnapshot(&buffer, ledger.genesis)
 	require.NoError(t, err)
 	return loaded
@@ -49,7 +53,10 @@ func TestRecordsMatchAMapAtEveryReadableVersion(t *testing.T) {
 			firstKey := step * keyCount / 16
 			for range random.Uint64N(keyCount) {
 				key := makeKey(firstKey + random.Uint64N(keyCount))
-				record := effects.Record{Value: uint256.Int{random.Uint64N(3)}, ExpiresAt: uint32(step) + 1 + random.Uint32N(4)}
+				record := effects.Record{
+					Value:     uint256.Int{random.Uint64N(3)},
+					ExpiresAt: uint32(step) + 1 + random.Uint32N(4),
+				}
 				ledger.setRecord(&key, record)
 				newest[key] = record
 			}
@@ -73,7 +80,11 @@ func TestRecordsMatchAMapAtEveryReadableVersion(t *testing.T) {
 				direct, _ := ledger.GetRecord(key, expected.version)
 				shared, isReadable := reader.GetRecord(key, expected.version)
 				require.True(t, isReadable)
-				require.Equal(t, []effects.Record{expected.records[key], expected.records[key]}, []effects.Record{direct, shared})
+				require.Equal(
+					t,
+					[]effects.Record{expected.records[key], expected.records[key]},
+					[]effects.Record{direct, shared},
+				)
 			}
 			if step%50 == 0 {
 				require.Equal(t, expected.records, maps.Collect(loadSnapshot(t, ledger, expected.version).Records()))
@@ -88,7 +99,10 @@ func TestRecordsMatchAMapAtEveryReadableVersion(t *testing.T) {
 func TestExpiryDeletesTheSameRecordsAfterASnapshot(t *testing.T) {
 	ledger := newFundedLedger(t, 1)
 	for _, index := range rand.New(rand.NewPCG(1, 0)).Perm(300) {
-		ledger.setRecord(new(makeKey(uint64(index))), effects.Record{Value: uint256.Int{1}, ExpiresAt: uint32(1 + index%3)})
+		ledger.setRecord(
+			new(makeKey(uint64(index))),
+			effects.Record{Value: uint256.Int{1}, ExpiresAt: uint32(1 + index%3)},
+		)
 	}
 	loaded := loadSnapshot(t, ledger, ledger.Checkpoint())
 	for _, current := range []*Ledger{ledger, loaded} {
@@ -123,7 +137,11 @@ func TestReaderSeesNoReusedRecord(t *testing.T) {
 				if index/keysPerStep == at.step {
 					expected.Value.SetUint64(at.step * index)
 				}
-				if actual, isReadable := reader.GetRecord(makeKey(index), at.version); isReadable && actual != expected {
+				if actual, isReadable := reader.GetRecord(
+					makeKey(index),
+					at.version,
+				); isReadable &&
+					actual != expected {
 					t.Errorf("key %d is %v after step %d, expected %v", index, actual, at.step, expected)
 				}
 			}
@@ -145,5 +163,9 @@ func makeSealOfVersion2(ledger *Ledger) *chain.Entry {
 	header := chain.NewChildHeader(parent, chain.KindSeal)
 	header.ProtocolVersion = chain.ProtocolVersion2
 	header.Members = membership.MustNew(membership.DefaultSize).ID()
-	return chain.NewSeal(header, &chain.SealParameters{Genesis: ledger.genesis, Parent: parent.Seal()}, chain.NullSigner{})
+	return chain.NewSeal(
+		header,
+		&chain.SealParameters{Genesis: ledger.genesis, Parent: parent.Seal()},
+		chain.NullSigner{},
+	)
 }

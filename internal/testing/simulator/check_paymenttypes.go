@@ -36,7 +36,13 @@ func (c *cluster) checkFinalEffects(p *payment, content *chain.Payment, timestam
 		}
 		record.byIntentID[p.Envelope.IntentID] = p
 		if validBefore := p.Envelope.ValidBefore; validBefore != 0 && timestamp >= validBefore {
-			c.fail(CheckLedger, "payment %s is final at the time %d, and was valid before %d", p, timestamp, validBefore)
+			c.fail(
+				CheckLedger,
+				"payment %s is final at the time %d, and was valid before %d",
+				p,
+				timestamp,
+				validBefore,
+			)
 		}
 	}
 	if record.isFrozen[content.Sender] || record.isFrozen[content.GetFeePayer()] {
@@ -55,7 +61,10 @@ func (c *cluster) checkFinalEffects(p *payment, content *chain.Payment, timestam
 
 func (c *cluster) checkFinalEvent(p *payment, event *effects.Event, timestamp uint64) {
 	record := &c.history.paymentTypes
-	if known, err := contract.Authority.EventByID(event.Topics[0]); err == nil && strings.HasSuffix(known.Name, "rozen") {
+	if known, err := contract.Authority.EventByID(
+		event.Topics[0],
+	); err == nil &&
+		strings.HasSuffix(known.Name, "rozen") {
 		record.isFrozen[common.BytesToAddress(event.Topics[1][:])] = known.Name == "Frozen"
 	}
 	known, err := contract.Holds.EventByID(event.Topics[0])
@@ -101,7 +110,8 @@ func (c *cluster) findOpenHold() string {
 	return ""
 }
 
-// checkIntentAnswers requires, at the end of a run, that no answer about an envelope could lead its sender to pay twice.
+// checkIntentAnswers requires, at the end of a run, that no answer about an envelope could lead its sender to pay
+// twice.
 func (c *cluster) checkIntentAnswers(p *payment) {
 	if p.Envelope == nil {
 		return
@@ -116,12 +126,19 @@ func (c *cluster) checkIntentAnswers(p *payment) {
 
 func (c *cluster) checkIntentAnswer(p *payment, answer string) {
 	executed := c.history.paymentTypes.byIntentID[p.Envelope.IntentID]
-	isUnusable := strings.HasPrefix(answer, rule.ErrNonceTooLow.Error()) || strings.HasPrefix(answer, rule.ErrExpired.Error())
+	isUnusable := strings.HasPrefix(answer, rule.ErrNonceTooLow.Error()) ||
+		strings.HasPrefix(answer, rule.ErrExpired.Error())
 	if isUnusable && executed != nil {
 		c.fail(CheckAnswer, "payment %s got the answer %q, but its intent is final as %s", p, answer, executed)
 	}
 	named := rule.ParseExecutedHash(answer)
 	if named != (common.Hash{}) && (executed == nil || executed == p || executed.Hash != named) {
-		c.fail(CheckAnswer, "payment %s got the answer %q, but the final payment of its intent is %v", p, answer, executed)
+		c.fail(
+			CheckAnswer,
+			"payment %s got the answer %q, but the final payment of its intent is %v",
+			p,
+			answer,
+			executed,
+		)
 	}
 }

@@ -159,7 +159,15 @@ func (c *cluster) submitAuthorityOrder(state finalState) {
 	authority, target := wallets[0], wallets[1+c.random.IntN(freezableCount)]
 	if rule.GetCode(state, rule.Block{HasCalls: true}, simulatedAsset) == nil {
 		calls := []envelope.Call{
-			newCall(contract.AuthorityAddress, contract.Authority, "createAsset", "Dollar", "USD", uint8(2), authority.address),
+			newCall(
+				contract.AuthorityAddress,
+				contract.Authority,
+				"createAsset",
+				"Dollar",
+				"USD",
+				uint8(2),
+				authority.address,
+			),
 		}
 		for _, funded := range wallets[:min(len(wallets), envelope.MaxCallCount-1)] {
 			calls = append(calls, newCall(simulatedAsset, contract.Asset, "mint", funded.address, big.NewInt(1000)))
@@ -185,8 +193,19 @@ func (c *cluster) submitHold(payer, payee *wallet) {
 	id := common.Hash{byte(c.random.IntN(8))}
 	asset := drawElement(c.random, common.Address{}, simulatedAsset)
 	expiresAt := c.estimateUnixTime() + 1 + c.random.Uint64N(4)
-	c.submitAnywhere(c.newCalls(payer,
-		newCall(contract.HoldsAddress, contract.Holds, "authorize", id, payee.address, asset, big.NewInt(50), expiresAt)))
+	c.submitAnywhere(c.newCalls(
+		payer,
+		newCall(
+			contract.HoldsAddress,
+			contract.Holds,
+			"authorize",
+			id,
+			payee.address,
+			asset,
+			big.NewInt(50),
+			expiresAt,
+		),
+	))
 	for _, call := range []envelope.Call{
 		newCall(contract.HoldsAddress, contract.Holds, "capture", payer.address, id, big.NewInt(1+c.random.Int64N(50))),
 		newCall(contract.HoldsAddress, contract.Holds, "release", payer.address, id),

@@ -159,7 +159,10 @@ func TestResendOfARejectedHashNamesTheOneThatExecutedLater(t *testing.T) {
 	first := s.newEnvelope(wallets[1], wallets[3], content)
 	freeze := s.newEnvelope(wallets[0], nil,
 		s.draftEnvelope(60, newCall(contract.AuthorityAddress, contract.Authority, "freeze", wallets[3].address)))
-	s.voidPayments([]*payment{first}, func(survivor *node) { require.NoError(t, s.waitForAnswer(survivor, freeze).err) })
+	s.voidPayments(
+		[]*payment{first},
+		func(survivor *node) { require.NoError(t, s.waitForAnswer(survivor, freeze).err) },
+	)
 	gateway := s.drawNode(s.gateways)
 	require.ErrorContains(t, s.waitForAnswer(gateway, first).err, rule.ErrRejected.Error())
 	other := s.newEnvelope(wallets[1], wallets[4], content)

@@ -226,7 +226,12 @@ func (q *abandonedQueue) trackAbandoned(now monotime.Time, content *chain.Paymen
 		p.batchNumber = min(p.batchNumber, batch.number)
 		return nil
 	}
-	// If a client's call is tracking the payment, it must now outlive that call.
+	// If a client's call is tracking the payment, it must now outlive that call, and no overload may refuse it.
+	if p.stage == stageHeld {
+		t.setStage(now, p, stageDisplaced)
+	}
+	// The keys of the index are those of the client's form of the payment, which a record with effects lacks.
+	t.dependencies.remove(p)
 	if p.stage != stageBuffered {
 		t.assignOrder(p)
 	}

@@ -86,9 +86,14 @@ func (t *tracker) deferRefusal(now monotime.Time, p *payment) bool {
 	if !p.isIndexed || p.isAccepted || isPermanent(p.refusal.Code) {
 		return false
 	}
+	hasDependency := t.dependencies.hasEarlierDependency(p)
 	isOutdated := t.isRefusalOutdated(p)
+	if t.isLight() {
+		// Without accounts, only a copy that follows all dependencies shows whether one has removed the cause.
+		isOutdated = !hasDependency && !p.wasSentAfterDependencies && p.refusal.Code != wire.RefusalUnavailable
+	}
 	switch {
-	case !isOutdated && !t.dependencies.hasEarlierDependency(p):
+	case !isOutdated && !hasDependency:
 		return false
 	case now >= p.parkUntil:
 		if p.refusal.Code == wire.RefusalInsufficientFunds {
@@ -96,6 +101,7 @@ func (t *tracker) deferRefusal(now monotime.Time, p *payment) bool {
 		}
 		return false
 	case isOutdated:
+		p.wasSentAfterDependencies = !hasDependency
 		t.setStage(now, p, stageQueued)
 	}
 	return true

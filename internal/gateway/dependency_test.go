@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
@@ -15,8 +18,20 @@ import (
 
 // The position of a refusal is the end of the batch in which the leader judged the payment, and that batch may hold the funding.
 func TestRefusalInTheBatchOfTheLargeFundingIsNoVerdict(t *testing.T) {
-	network, leader, now := chainfixture.NewNetwork(1), getClientAddress(wire.Producer(0)), monotime.Origin
-	machine, branch := newGateway(network), network.NewBranch()
+	network := chainfixture.NewNetwork(1)
+	t.Run("with a ledger", func(t *testing.T) { checkSpendIsSentAgain(t, network, newGateway(network)) })
+	t.Run("light, with the log down", func(t *testing.T) {
+		machine := New(Options{
+			Genesis: network.Genesis, ID: wire.Gateway(0), Environment: new(leaderInbox),
+			Logger: slog.New(slog.DiscardHandler), Ledger: network.CloneAccounts().CloneWithoutAccounts(),
+			Final: network.Genesis.BuildSeal(), Limits: replica.DefaultLimits,
+		})
+		checkSpendIsSentAgain(t, network, machine)
+	})
+}
+
+func checkSpendIsSentAgain(t *testing.T, network *chainfixture.Network, machine *Machine) {
+	leader, now, branch := getClientAddress(wire.Producer(0)), monotime.Origin, network.NewBranch()
 	spend := network.SignPayment(chainfixture.WalletCount, 0, common.Address{1}, 1, nil)
 	funding := network.SignPayment(1, 0, spend.Sender, 1e18, make([]byte, wire.LargePaymentBytes))
 	committed := branch.OpenEpoch(3)
@@ -37,9 +52,20 @@ func TestRefusalInTheBatchOfTheLargeFundingIsNoVerdict(t *testing.T) {
 
 	committed = branch.AddPayments(funding)
 	deliver(&wire.Append{Entry: committed})
-	deliver(&wire.Refusals{Refusals: []wire.Refusal{{
-		Hash: spend.Hash, AttemptID: p.getAttemptID(), Code: wire.RefusalInsufficientFunds, Sender: spend.Sender, At: committed.Position(),
-	}}})
+	var balance uint256.Int
+	refuse := func() {
+		deliver(&wire.Refusals{Refusals: []wire.Refusal{{
+			Hash: spend.Hash, AttemptID: p.getAttemptID(), Code: wire.RefusalInsufficientFunds, Sender: spend.Sender,
+			At: committed.Position(), Balance: balance,
+		}}})
+	}
+	refuse()
 	require.Empty(t, machine.TakeCompletions())
 	require.Equal(t, stageSent, p.stage, "the payment is sent again")
+
+	balance = funding.Value
+	refuse()
+	completions := machine.TakeCompletions()
+	require.Len(t, completions, 1, "a refusal that follows the funding is a verdict")
+	require.ErrorAs(t, completions[0].Error, new(*chainview.InvalidPaymentError))
 }

@@ -11,8 +11,8 @@ import (
 // A light gateway runs the same machine on excerpts: it gets every entry's header, but only its own payments, and has
 // no accounts. Its proofs of freshness, its certificates and its reverts therefore follow the same rules.
 //
-// It cannot see a copy of a payment that another node has submitted, nor read an account. Where a refusal's verdict
-// needs either, it ends the calls with a chainview.NeedsReplicaError, and the API repeats them on a full gateway.
+// It cannot see a copy of a payment that another node has submitted. So after a refusal for a used nonce, it ends the
+// calls with a chainview.NeedsReplicaError, and the API repeats them on a full gateway.
 // So it does for a payment that it cannot submit for lack of a quorum, because that one may have been accepted before.
 
 var errNeedsLedger = &chainview.NeedsReplicaError{
@@ -25,11 +25,7 @@ func (n *localNode) isLight() bool { return n.replica.IsLight() }
 // tryHandOff ends the calls of p if only a full gateway can judge its refusal, and reports whether it has.
 func (t *tracker) tryHandOff(now monotime.Time, p *payment) bool {
 	// An unanswered copy may have been sequenced, and a full gateway would then mark the original call as a repeat.
-	if !t.isLight() || p.isAccepted || p.unansweredCount > 0 {
-		return false
-	}
-	mayBeOutdated := p.isIndexed && !isPermanent(p.refusal.Code) && !t.dependencies.hasEarlierDependency(p)
-	if p.refusal.Code != wire.RefusalNonceTooLow && !mayBeOutdated {
+	if !t.isLight() || p.isAccepted || p.unansweredCount > 0 || p.refusal.Code != wire.RefusalNonceTooLow {
 		return false
 	}
 	// The replica may answer with a preconfirmation, which a node that cannot reach the log must not give.

@@ -92,6 +92,8 @@ type payment struct {
 	// bufferIndex, isBufferedResend and isInWindow belong to the largeWindow, and isIndexed to the dependencyIndex.
 	bufferIndex                                      int
 	isLarge, isBufferedResend, isInWindow, isIndexed bool
+	// wasSentAfterDependencies is set once deferRefusal has queued a copy with no earlier dependency left.
+	wasSentAfterDependencies bool
 	// bucket is the payment's element of tracker.outsideBuckets.
 	bucket uint16
 	// isAccepted is set once any chain has held the payment, also a solo one. From then on this node sends it until it is final or rejected.

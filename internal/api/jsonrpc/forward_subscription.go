@@ -30,7 +30,13 @@ func (f *forwarder) forwardSubscription(call *Call) ([]byte, error) {
 		return nil, call.newNeedsWebSocketError()
 	}
 	for _, next := range f.listCandidates(call.ConnectionID(), linkForBriefCalls) {
+		// The limit of subscriptions also bounds the connections that are being opened.
+		release, err := call.Acquire(call.exchange.session.server.subscriptions, 1)
+		if err != nil {
+			return nil, err
+		}
 		source, response, err := call.subscribeAt(next)
+		release()
 		if err != nil {
 			continue
 		}

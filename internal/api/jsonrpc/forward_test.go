@@ -226,3 +226,25 @@ func TestForwardedSubscriptionRelaysMessagesAndTheClose(t *testing.T) {
 	defer replica.paused.Unlock()
 	requireClose(socket, replicaLostReason)
 }
+
+func TestSubscriptionPastTheLimitOpensNoConnection(t *testing.T) {
+	const maxCount, callCount = 1, 20
+	replica := startTestReplica(t, "first", Options{})
+	dial := replica.Dial
+	var dialCount atomic.Int32
+	replica.Dial = func(ctx context.Context, protocol string) (net.Conn, error) {
+		if protocol == httpProtocol {
+			dialCount.Add(1)
+		}
+		return dial(ctx, protocol)
+	}
+	limits := DefaultLimits()
+	limits.MaxSubscriptions = maxCount
+	light := startLightServer(t, Options{Limits: limits}, 1, replica)
+	require.True(t, light.dial(t).call(buildRequest("1", "test_subscribe", "")).Get("result").Exists())
+	socket := light.dial(t)
+	for range callCount {
+		requireError(t, socket.call(buildRequest("1", "test_subscribe", "")), CodeUnavailable, "max_subscriptions")
+	}
+	require.EqualValues(t, maxCount, dialCount.Load())
+}

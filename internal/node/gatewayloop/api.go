@@ -58,9 +58,9 @@ func (b *backend) listen() (net.Listener, error) {
 // prepareServer returns the function that serves the API until the process ends. Only gateways serve readers.
 func (b *backend) prepareServer() (serve func(net.Listener) error) {
 	p := b.follower.Process
-	portCapacity := connlimit.GetBudget().RPCCount - b.follower.getClusterPortCapacity()
+	limits, portCapacity := b.follower.divideConnections(connlimit.GetBudget().RPCCount)
 	server := jsonrpc.NewServer(jsonrpc.Options{
-		Limits:         p.RPCLimits,
+		Limits:         limits,
 		Logger:         p.Logger,
 		Registerer:     p.Registry,
 		TLS:            p.RPCTLS,

@@ -13,6 +13,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
+const (
+	// maxRelayedSubscriptionCount is well below the 28,232 ephemeral ports that Linux has for one replica by default.
+	maxRelayedSubscriptionCount = 16_384
+	// WebSockets leave one in callLinkShareDivisor connections of a replica's cluster port free.
+	callLinkShareDivisor = 8
+)
+
 // forwardToReplicas makes server, that of a light gateway, pass on the calls that need a ledger.
 func (f *Loop) forwardToReplicas(server *jsonrpc.Server) {
 	nodes := slices.SortedFunc(maps.Keys(f.Replicas), func(left, right wire.NodeID) int {
@@ -32,12 +39,19 @@ func (f *Loop) forwardToReplicas(server *jsonrpc.Server) {
 	server.ForwardMethods(replicas, walletapi.LightMethods...)
 }
 
-// getClusterPortCapacity returns the part of the API's connections that a gateway keeps for light gateways.
-func (f *Loop) getClusterPortCapacity() int {
-	if f.ID.Role != wire.RoleGateway || f.ClusterListen == "" {
-		return 0
+// divideConnections divides the connectionCount of the API between the public port and the connections from light
+// gateways to replicas. It lowers the limits so that subscriptions leave room for the links that carry calls.
+func (f *Loop) divideConnections(connectionCount int) (_ jsonrpc.Limits, publicCount int) {
+	limits, halfCount := f.RPCLimits, connectionCount/2
+	switch {
+	case f.IsLightGateway():
+		limits.MaxSubscriptions = min(limits.MaxSubscriptions, halfCount, maxRelayedSubscriptionCount)
+		return limits, connectionCount - limits.MaxSubscriptions
+	case f.ID.Role == wire.RoleGateway && f.ClusterListen != "":
+		limits.MaxConnections = min(limits.MaxConnections, halfCount-halfCount/callLinkShareDivisor)
+		return limits, connectionCount - halfCount
 	}
-	return connlimit.GetBudget().RPCCount / 2
+	return limits, connectionCount
 }
 
 // serveLightGateways serves the cluster port of a gateway, until the process ends.
@@ -46,6 +60,8 @@ func (f *Loop) serveLightGateways(server *jsonrpc.Server) error {
 	if err != nil {
 		return ignoreDuringStop(f.Context, err)
 	}
-	limited := socket.Listener{Listener: connlimit.NewListener(listener, f.getClusterPortCapacity(), f.Logger)}
+	connectionCount := connlimit.GetBudget().RPCCount
+	_, publicCount := f.divideConnections(connectionCount)
+	limited := socket.Listener{Listener: connlimit.NewListener(listener, connectionCount-publicCount, f.Logger)}
 	return server.ServeLightGateways(limited, f.Credentials.NewReplicaConfig(jsonrpc.ReplicaProtocols...))
 }

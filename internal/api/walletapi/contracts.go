@@ -59,8 +59,10 @@ func (a *api) callContract(call *jsonrpc.Call) ([]byte, error) {
 		return emptyData, arguments.authorize(call)
 	}
 	view := findView(content.Calls)
+	sender := *cmp.Or(arguments.From, new(common.Address))
 	if view == nil {
-		err = arguments.authorize(call)
+		// A refusal may state the sender's balance, also that of the zero address.
+		err = call.Authorize(sender)
 	} else {
 		err = view.authorizeArguments(call)
 	}
@@ -71,7 +73,6 @@ func (a *api) callContract(call *jsonrpc.Call) ([]byte, error) {
 		return nil, jsonrpc.ErrNextStage
 	}
 	var output []byte
-	sender := *cmp.Or(arguments.From, new(common.Address))
 	err = a.readState(call, arguments.block, func(state *stateReader) (err error) {
 		if len(content.Calls) == 1 {
 			output, err = rule.Call(arguments.applyOverride(state), state.getBlock(), sender, content.Calls[0])
@@ -122,9 +123,10 @@ type viewCall struct {
 	parties []common.Address
 }
 
-// findView returns nil unless calls is one call of a reserved address that can change nothing.
+// findView returns nil unless calls is one call of a reserved address that can change nothing. A call with a value
+// is none: in a block of protocol version 1 it is a transfer, whose refusal states the sender's balance.
 func findView(calls []envelope.Call) *viewCall {
-	if len(calls) != 1 || !contract.IsReserved(&calls[0].To) {
+	if len(calls) != 1 || !contract.IsReserved(&calls[0].To) || !calls[0].Value.IsZero() {
 		return nil
 	}
 	input := calls[0].Input

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -36,6 +37,8 @@ type testNode struct {
 	network *chainfixture.Network
 	branch  *chainfixture.Branch
 	address string
+	// verifier makes the node private, if it is set before serve.
+	verifier *access.Verifier
 	// submissions receives the payments of Submit, unanswered.
 	submissions  chan *chainview.Submission
 	certificates atomic.Pointer[chain.BlockCertificates]
@@ -70,7 +73,7 @@ func newTestNode(t testing.TB) *testNode {
 
 // serve starts the API on backend, which is n or wraps it.
 func (n *testNode) serve(backend chainview.Backend) {
-	server := jsonrpc.NewServer(jsonrpc.Options{})
+	server := jsonrpc.NewServer(jsonrpc.Options{Verifier: n.verifier})
 	Register(server, backend, Options{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.t, err)

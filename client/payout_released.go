@@ -8,6 +8,7 @@ package client
 // cancels any such replacement that has not begun. If one has, the run fails with ErrJournalOutdated.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -30,7 +31,8 @@ const tagMask = 1<<24 - 1
 
 func getTag(tip *big.Int) uint64 { return new(big.Int).And(tip, big.NewInt(tagMask)).Uint64() }
 
-// convertReleased gives a journal of an earlier release the fields of this version, with equal values in all copies.
+// convertReleased gives a journal of an earlier release the fields of this version, with equal values in all copies
+// but for the case of encodeClosingMemo.
 func (j *journalContents) convertReleased() {
 	first := *cmp.Or(j.FirstNonce, j.AccountedNonce, new(uint64(math.MaxUint64)))
 	oldest := j.Records[0]
@@ -55,8 +57,33 @@ func (j *journalContents) convertReleased() {
 	if j.Tag == 0 {
 		firstHash = append(slices.Clone(oldest.Replaced), oldest.Transaction.Hash())[0]
 	}
-	seed := sha256.Sum256(chain.MustEncodeRLP([]any{j.Tag, firstHash}))
-	j.NonceKey = (*hexutil.Big)(new(big.Int).SetBytes(seed[:nonceKeyBytes]))
+	j.NonceKey = (*hexutil.Big)(new(big.Int).SetBytes(deriveNonceKey(j.Tag, firstHash)))
+}
+
+func deriveNonceKey(tag uint64, firstHash common.Hash) []byte {
+	seed := sha256.Sum256(chain.MustEncodeRLP([]any{tag, firstHash}))
+	return seed[:nonceKeyBytes]
+}
+
+// encodeClosingMemo returns the memo of the transfers that close the journal. Copies without a tag derive different
+// nonce keys if only one has replaced its first payment, so the first that closes names its key to the others.
+func (j *journalContents) encodeClosingMemo() []byte {
+	if j.Tag != 0 {
+		return nil
+	}
+	return j.NonceKey.ToInt().FillBytes(make([]byte, nonceKeyBytes))
+}
+
+// isClosingMemoOfOtherKey reports whether memo is the encodeClosingMemo of a copy without a tag and with another key.
+func (j *journalContents) isClosingMemoOfOtherKey(memo []byte) bool {
+	if len(memo) != nonceKeyBytes || bytes.Equal(memo, j.encodeClosingMemo()) {
+		return false
+	}
+	isSeed := func(hash common.Hash) bool { return bytes.Equal(memo, deriveNonceKey(0, hash)) }
+	return slices.ContainsFunc(j.Records, func(record *journalRecord) bool {
+		return slices.ContainsFunc(record.Replaced, isSeed) ||
+			record.Transaction != nil && isSeed(record.Transaction.Hash())
+	})
 }
 
 // releasedRun is the part of a run that concerns the account's own nonces.
@@ -204,7 +231,9 @@ func (r *releasedRun) mayBeFromCopy(payment *listedPayment, isDue map[transferKe
 			})
 	}
 	if r.journal.Tag == 0 {
-		return isDue[newTransferKey(Transfer{To: payment.To, Value: payment.Value.ToBig(), Memo: payment.GetMemo()})]
+		transfer := Transfer{To: payment.To, Value: payment.Value.ToBig(), Memo: payment.GetMemo()}
+		return isDue[newTransferKey(transfer)] ||
+			payment.To == r.key.address && r.journal.isClosingMemoOfOtherKey(transfer.Memo)
 	}
 	fields, err := payment.DecodeFields()
 	return err != nil || getTag(fields.TipCap.ToBig()) == r.journal.Tag
@@ -236,7 +265,7 @@ func (r *releasedRun) finishTransactions(ctx context.Context) error {
 		spentCount = uint64(len(r.selectPayouts((*payoutState).needsSignature)))
 	}
 	for end := r.account.nonce + spentCount; r.account.nonce < end; {
-		if err := r.spendNonces(ctx, end); err != nil {
+		if err := r.spendNonces(ctx, end, r.journal.encodeClosingMemo()); err != nil {
 			return err
 		}
 	}
@@ -291,7 +320,7 @@ func (r *releasedRun) runReleasedRound(ctx context.Context) (obstacle, err error
 	if !blocked.isDead {
 		end = first + uint64(len(unsent))
 	}
-	if err := r.spendNonces(ctx, end); err != nil {
+	if err := r.spendNonces(ctx, end, nil); err != nil {
 		return nil, err
 	}
 	return refusal, r.lookUpUsedNonces(ctx, nil)
@@ -315,11 +344,11 @@ func (r *releasedRun) lookUpUsedNonces(ctx context.Context, blocked *payoutState
 }
 
 // spendNonces sends a transfer of zero to the account itself for each nonce below end, and advances the view.
-func (r *releasedRun) spendNonces(ctx context.Context, end uint64) (err error) {
+func (r *releasedRun) spendNonces(ctx context.Context, end uint64, memo []byte) (err error) {
 	gasPrice, first := r.client.getGasPrice(ctx, r.genesis), r.account.nonce
 	transactions := make([]*types.Transaction, end-first)
 	for index := range transactions {
-		transfer := Transfer{To: r.key.address, Value: new(big.Int)}
+		transfer := Transfer{To: r.key.address, Value: new(big.Int), Memo: memo}
 		transactions[index], err = signTransfer(r.key, r.genesis, gasPrice, first+uint64(index), transfer)
 		if err != nil {
 			return err

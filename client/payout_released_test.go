@@ -34,10 +34,14 @@ const releasedTag = 0xabcdef
 
 // signReleased returns a payment of payout as release 872b478 signs it, and its record.
 func (p *payroll) signReleased(payout client.Payout, nonce uint64) map[string]any {
+	return p.signWithTag(payout, nonce, releasedTag)
+}
+
+func (p *payroll) signWithTag(payout client.Payout, nonce uint64, tag int64) map[string]any {
 	chainID := new(big.Int).SetUint64(network.Genesis.ChainID)
 	transaction := types.MustSignNewTx(allocation.DeriveDevnetKey(0), types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &payout.To, Value: payout.Value, Gas: params.TxGas,
-		GasTipCap: big.NewInt(releasedTag), GasFeeCap: new(big.Int).SetUint64(network.Genesis.BaseFee),
+		GasTipCap: big.NewInt(tag), GasFeeCap: new(big.Int).SetUint64(network.Genesis.BaseFee),
 	})
 	return map[string]any{"id": payout.ID, "transaction": transaction}
 }
@@ -329,4 +333,22 @@ func TestJournalWithoutATagIsRefusedOnlyForAnEqualTransferOfAnEarlierSDK(t *test
 	require.ErrorIs(t, err, client.ErrJournalOutdated)
 	require.ErrorContains(t, err, "move the whole balance")
 	p.requireBalances(3000, 0)
+}
+
+// An earlier SDK has replaced the first payment in one copy only, so the copies derive different nonce keys.
+func TestCopiesWithoutATagNeverPayOnTwoNonceKeys(t *testing.T) {
+	older := newPayroll(t, 2)
+	first, second := older.signWithTag(older.payouts[0], 0, 0), older.signWithTag(older.payouts[1], 1, 0)
+	older.writeReleasedJournal(0, first, second)
+	older.payFromAnotherProgram(1)
+	require.NoError(t, older.executeReleased(second))
+	newer := older.fork()
+	replacement := newer.signWithTag(newer.payouts[0], 2, 0)
+	replacement["replaced"] = []common.Hash{getTransaction(first).Hash()}
+	newer.writeReleasedJournal(2, replacement, second)
+
+	// Request 0 spends nonce 2, and request 1 would send the envelope.
+	older.runUntilRequest(1)
+	newer.runUnlessOutdated()
+	older.finishAndRequirePaidOnce()
 }

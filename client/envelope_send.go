@@ -192,8 +192,8 @@ func (v *FinalView) lookUpHash(ctx context.Context, signed *SignedEnvelope) (*Re
 		return newFinalResult(signed.hash, status.Position), nil
 	case status.ExecutedHash != common.Hash{}:
 		return newFinalResult(status.ExecutedHash, Position{}), nil
-	case status.Status == StatusRejected && !signed.content.IsSponsored:
-		// A rejection bans one hash, and another sponsor could give the payment another.
+	case status.Status == StatusRejected:
+		// A rejection bans every hash of the intent.
 		return &Result{IsSafeToSignAgain: true, Err: fmt.Errorf("%w: %s", ErrRejected, status.Reason)}, nil
 	}
 	return nil, nil

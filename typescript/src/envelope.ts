@@ -29,11 +29,9 @@ const prepareRequest: PrepareHook[0] = async (request, options) => {
   return prepareTempoRequest?.(request, options);
 };
 
-/** Returns false twice for bytes that are no envelope. */
-export function describeEnvelope(serializedTransaction: Hex): { hasExpiringNonce: boolean; isSponsored: boolean } {
-  if (!serializedTransaction.startsWith("0x76")) return { hasExpiringNonce: false, isSponsored: false };
-  const { nonceKey, feePayerSignature } = Transaction.deserialize(serializedTransaction as `0x76${string}`);
-  return { hasExpiringNonce: nonceKey === maxUint256, isSponsored: feePayerSignature !== undefined };
+export function hasExpiringNonce(serializedTransaction: Hex): boolean {
+  if (!serializedTransaction.startsWith("0x76")) return false;
+  return Transaction.deserialize(serializedTransaction as `0x76${string}`).nonceKey === maxUint256;
 }
 
 const { block, transaction, transactionRequest } = tempoLocalnet.formatters;

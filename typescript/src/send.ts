@@ -12,7 +12,7 @@ import {
 } from "viem";
 import { prepareTransactionRequest, sendRawTransactionSync } from "viem/actions";
 import type { ReceiptExtension } from "./chain.js";
-import { describeEnvelope } from "./envelope.js";
+import { hasExpiringNonce } from "./envelope.js";
 
 export type PaymentReceipt = TransactionReceipt & ReceiptExtension;
 
@@ -91,33 +91,30 @@ export function sendSignedPayment(
 
 async function repeatSend(client: Client, serializedTransaction: Hex, options: SendOptions, wasSent: boolean) {
   const deadline = Date.now() + (options.timeoutMilliseconds ?? defaultTimeoutMilliseconds);
-  const { hasExpiringNonce, isSponsored } = describeEnvelope(serializedTransaction);
   // A new payment takes the nonce of a refused one, which cancels that. An expiring nonce is cancelled only by time.
-  for (let mayExecuteLater = wasSent || hasExpiringNonce; ; mayExecuteLater = true) {
+  for (let mayExecuteLater = wasSent || hasExpiringNonce(serializedTransaction); ; mayExecuteLater = true) {
     try {
       return (await sendRawTransactionSync(client, { serializedTransaction })) as PaymentReceipt;
     } catch (error) {
-      if (isDeclined(error, mayExecuteLater, isSponsored)) throw error;
+      if (isDeclined(error, mayExecuteLater)) throw error;
       if (Date.now() >= deadline) throw new OutcomeUnknownError(serializedTransaction, error);
     }
     await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds * (1 + Math.random())));
   }
 }
 
-/** These refusals hold in every later state. The last ones are about the bytes alone. */
+/** These refusals hold in every later state. The last ones are about the bytes that the sender has signed. */
 const permanentRefusal = new RegExp(`^(${[
-  "nonce too low", "expired", "invalid sender", "invalid envelope", "unsupported field", "intrinsic gas too low",
-  "insufficient gas for floor", "max priority fee per gas higher", "oversized data", "contract creation",
-  "only replay-protected", "nonce has max value", "rlp", "typed transaction too short",
+  "nonce too low", "expired", "invalid sender", "invalid envelope(?!: feePayerSignature)", "unsupported field",
+  "intrinsic gas too low", "insufficient gas for floor", "max priority fee per gas higher", "oversized data",
+  "contract creation", "only replay-protected", "nonce has max value", "rlp", "typed transaction too short",
 ].join("|")})`);
 
 /** Any other refusal may end, such as a lack of funds or a freeze, and whoever holds a copy can then execute it. */
-function isDeclined(error: unknown, mayExecuteLater: boolean, isSponsored: boolean): boolean {
+function isDeclined(error: unknown, mayExecuteLater: boolean): boolean {
   const refusal = error instanceof BaseError ? error.walk((cause) => cause instanceof RpcRequestError) : null;
   if (!(refusal instanceof RpcRequestError) || (refusal.code !== codeInvalid && refusal.code !== codeNonceGap)) {
     return false;
   }
-  // A rejection bans one hash, and another sponsor could give the payment another.
-  const isRejected = refusal.details.includes("permanently rejected") && !isSponsored;
-  return !mayExecuteLater || isRejected || permanentRefusal.test(refusal.details);
+  return !mayExecuteLater || refusal.details.includes("permanently rejected") || permanentRefusal.test(refusal.details);
 }

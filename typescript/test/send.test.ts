@@ -75,3 +75,13 @@ test("only a verdict that no copy can overturn declines a payment", async () => 
     );
   }
 });
+
+test("a refused signature of a sponsor does not decline the payment, and a rejection does", async () => {
+  const { sent, wallet } = createWallet(receipt);
+  await sendPayment(wallet, { to, value: 1n, feePayer: privateKeyToAccount(generatePrivateKey()) });
+  const resend = (message: string) =>
+    sendSignedPayment(createWallet(refuse(-32000, message)).wallet, sent[0]!, { timeoutMilliseconds: 0 });
+  await assert.rejects(resend("invalid envelope: feePayerSignature is missing"), OutcomeUnknownError);
+  await assert.rejects(resend("rejected with another hash"), OutcomeUnknownError);
+  await assert.rejects(resend("account is frozen (permanently rejected)"), { code: -32000 });
+});

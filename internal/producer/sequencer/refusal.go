@@ -11,7 +11,7 @@ import (
 )
 
 // maxRejectionBytes keeps chain.MaxNoticesPerEntry rejections within chain.MinRecordByteLimit.
-const maxRejectionBytes = 160
+const maxRejectionBytes = 144
 
 // classifyRefusal returns the cause and the code of an error of the ledger's Execute or Check, or nil and 0 for nil.
 func classifyRefusal(err error) (*rule.RefusalError, wire.RefusalCode) {
@@ -54,6 +54,9 @@ func newRejection(request *Request, cause *rule.RefusalError, header *chain.Entr
 	notice := chain.Notice{Hash: request.Payment.Hash, Rejection: reason[:min(len(reason), maxRejectionBytes)]}
 	if header.GetProtocolVersion() > chain.ProtocolVersion1 {
 		notice.Sender = request.Payment.Sender
+		if signed := request.Payment.Envelope; signed != nil {
+			notice.IntentID = signed.IntentID
+		}
 	}
 	return notice
 }

@@ -18,6 +18,8 @@ type Notice struct {
 	// Sender is that of a rejected payment, which may read Rejection on a private node. It is zero in a void notice, and
 	// in a block of ProtocolVersion1.
 	Sender common.Address `proto:"4" rlp:"optional"`
+	// IntentID is that of a rejected envelope, if Sender is set. No other hash of the intent is sequenced either.
+	IntentID common.Hash `proto:"5" rlp:"optional"`
 }
 
 // NewNoticeEntry returns a signed entry of at most MaxNoticesPerEntry notices.

@@ -3,9 +3,10 @@ package chain
 import (
 	"bytes"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/bitutil"
-
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
@@ -95,11 +96,12 @@ func (p *Payment) ComputeBloom() types.Bloom {
 	return values.TakeBloom()
 }
 
-// selectHeaderBloom returns the logsBloom of block, whose receipts have the union bloom. Headers and finality proofs
-// are public, so unless the chain has exact blooms, a header shows only whether its block has a log.
-func (s Schedule) selectHeaderBloom(block uint64, bloom *types.Bloom) types.Bloom {
-	if *bloom == (types.Bloom{}) || s.HasExactBlooms(block) {
-		return *bloom
+// selectLogCommitments returns the receiptsRoot and the logsBloom of block. Headers and finality proofs are public, so
+// unless the chain has exact blooms, a header shows only whether its block has a log. Logs have no signature, so the
+// root of a quiet block would confirm a guess of them. Its salt is the lattice, which only operators read.
+func (s Schedule) selectLogCommitments(block uint64, roots *Roots) (receiptsRoot common.Hash, _ types.Bloom) {
+	if roots.Bloom == (types.Bloom{}) || s.HasExactBlooms(block) {
+		return roots.Receipts, roots.Bloom
 	}
-	return fullBloom
+	return crypto.Keccak256Hash(roots.Receipts[:], roots.State[:]), fullBloom
 }

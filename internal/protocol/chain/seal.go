@@ -89,10 +89,10 @@ func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Ent
 }
 
 func newBlockHeader(schedule Schedule, number uint64, roots *Roots) *types.Header {
+	receiptsRoot, bloom := schedule.selectLogCommitments(number, roots)
 	return &types.Header{
 		UncleHash: types.EmptyUncleHash, Coinbase: schedule.GetFeeAccount(number),
-		Root: roots.State.StateRoot(), TxHash: roots.Transactions, ReceiptHash: roots.Receipts,
-		Bloom:      schedule.selectHeaderBloom(number, &roots.Bloom),
+		Root: roots.State.StateRoot(), TxHash: roots.Transactions, ReceiptHash: receiptsRoot, Bloom: bloom,
 		Difficulty: new(big.Int), Number: new(big.Int).SetUint64(number),
 		GasLimit: schedule.GetBlockGasLimit(number), BaseFee: new(big.Int).SetUint64(schedule.GetBaseFee(number)),
 	}

@@ -24,7 +24,7 @@ const (
 	// SettingMinimumBalance is what the payer of a fee must have while the base fee is 0, as 32 big-endian bytes.
 	SettingMinimumBalance Setting = "minimumBalance"
 	// SettingExactBlooms is 1 if a header's bloom is the union of those of its receipts. With 0 it has all bits or none,
-	// so that it shows no address's activity.
+	// and the receipts root of a block with logs is salted, so that neither shows an address's activity.
 	SettingExactBlooms Setting = "exactBlooms"
 )
 

@@ -65,3 +65,20 @@ func TestAuthorityAndHeaderBloomsFollowTheSchedule(t *testing.T) {
 	require.Zero(t, newBlockHeader(schedule, 29, new(Roots)).Bloom)
 	require.Equal(t, roots.Bloom, newBlockHeader(schedule, 30, roots).Bloom)
 }
+
+// Whoever guesses the logs of a quiet block can compute Roots.Receipts, but not the state.
+func TestHeaderWithoutExactBloomsConfirmsNoGuessOfItsLogs(t *testing.T) {
+	schedule, err := extendSchedule(Schedule{Genesis: newTestGenesis()}, 30, SettingExactBlooms, EncodeInteger(1))
+	require.NoError(t, err)
+	roots := Roots{Receipts: common.Hash{1}, Bloom: types.Bloom{1}, State: Lattice{1}}
+	otherLogs, otherState, withoutLogs := roots, roots, roots
+	otherLogs.Receipts[0]++
+	otherState.State[0]++
+	withoutLogs.Bloom = types.Bloom{}
+	salted := newBlockHeader(schedule, 29, &roots).ReceiptHash
+	require.NotEqual(t, roots.Receipts, salted)
+	require.NotEqual(t, salted, newBlockHeader(schedule, 29, &otherLogs).ReceiptHash)
+	require.NotEqual(t, salted, newBlockHeader(schedule, 29, &otherState).ReceiptHash)
+	require.Equal(t, roots.Receipts, newBlockHeader(schedule, 29, &withoutLogs).ReceiptHash)
+	require.Equal(t, roots.Receipts, newBlockHeader(schedule, 30, &roots).ReceiptHash)
+}

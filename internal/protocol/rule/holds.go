@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
@@ -25,10 +27,12 @@ const (
 	MaxHoldsPerDay = 1 << 14
 )
 
+const expirySaltTag = "zanzibar expiry"
+
 // hold is the state of one ID of a payer. Its money is in the balance of contract.HoldsAddress.
 //
-// An open hold has four records: its terms, its amount, a timer that names the payer and the slot, and that slot of the
-// payer, which has the ID. Only the terms outlive it, until expiresAt, which keeps the ID reserved.
+// An open hold has four records: its terms, its amount, a timer with the payer, the slot and a salt, and that slot of
+// the payer, which has the ID. Only the terms outlive it, until expiresAt, which keeps the ID reserved.
 type hold struct {
 	payer, payee common.Address
 	id           common.Hash
@@ -45,6 +49,7 @@ const (
 	termsExpiryOffset = 0
 	termsAssetOffset  = 4
 	timerSlotOffset   = 0
+	timerSaltOffset   = 1
 	addressOffset     = wordBytes - common.AddressLength
 )
 
@@ -160,12 +165,26 @@ func (x *Executor) openHold(held *hold) error {
 	}
 	timer := convertToTopic(held.payer)
 	timer[timerSlotOffset] = byte(slot)
+	copy(timer[timerSaltOffset:addressOffset], x.getExpirySalt())
 	x.toggleSlot(&held.payer, slot)
 	x.setRecord(getSlotKey(&held.payer, slot), *new(uint256.Int).SetBytes32(held.id[:]), 0)
 	x.setRecord(held.termsKey, held.encodeTerms(), 0)
 	x.setRecord(replaceKind(held.termsKey, kindHoldAmount), held.amount, 0)
 	x.setRecord(replaceKind(held.termsKey, effects.KindTimer), *new(uint256.Int).SetBytes32(timer[:]), held.expiresAt)
 	return x.moveFunds(&held.payer, &contract.HoldsAddress, held.asset, &held.amount, nil)
+}
+
+// getExpirySalt returns bytes that follow from the signature of the payment, which it hashes once for all its holds.
+// An expiry has no signature, so whoever guessed the terms of a hold could otherwise compute its hash and its leaf.
+func (x *Executor) getExpirySalt() []byte {
+	if x.expirySalt == (common.Hash{}) {
+		input := []byte(expirySaltTag)
+		if x.payment != nil {
+			input = append(input, x.payment.Raw...)
+		}
+		x.expirySalt = sha256fast.Sum256(input)
+	}
+	return x.expirySalt[:]
 }
 
 // endHold returns all money of an open hold to its payer, even to a frozen one.
@@ -279,10 +298,9 @@ func (x *Executor) NewExpiry(timerKey effects.Key) *chain.Payment {
 // encodeExpiry returns an EIP-1559 transaction with no gas and no signature, which Ethereum's tools can read and no
 // node accepts from a client. Its nonce is expiresAt, so each hold has another hash.
 func (x *Executor) encodeExpiry(held *hold) []byte {
-	input := bytes.Join(
-		[][]byte{contract.Holds.Methods["expire"].ID, convertToTopic(held.payer).Bytes(), held.id[:]},
-		nil,
-	)
+	timer := encodeWords(x.getValue(replaceKind(held.termsKey, effects.KindTimer)))
+	salt := common.RightPadBytes(timer[timerSaltOffset:addressOffset], wordBytes)
+	input := slices.Concat(contract.Holds.Methods["expire"].ID, convertToTopic(held.payer).Bytes(), held.id[:], salt)
 	const zero = uint64(0)
 	fields := []any{
 		x.Block.ChainID,
@@ -303,7 +321,7 @@ func (x *Executor) encodeExpiry(held *hold) []byte {
 
 func (x *Executor) executeExpiry(payment *chain.Payment) error {
 	input := payment.GetMemo()
-	if len(input) != selectorBytes+2*wordBytes {
+	if len(input) != selectorBytes+3*wordBytes {
 		return fmt.Errorf("%w: an expiry has %d bytes of input", ErrInvalidCall, len(input))
 	}
 	call := invocation{arguments: input[selectorBytes:]}

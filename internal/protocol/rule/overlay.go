@@ -23,6 +23,8 @@ type overlay struct {
 	knownAsset uint32
 	// hasFreezeWrite is set once the payment has frozen or unfrozen an account.
 	hasFreezeWrite bool
+	// expirySalt is zero until getExpirySalt.
+	expirySalt common.Hash
 }
 
 type balance struct {

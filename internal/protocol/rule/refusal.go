@@ -31,6 +31,9 @@ var (
 	// ErrInvalidHold refuses a hold that is unknown, has ended, or has an ID that is in use.
 	ErrInvalidHold = errors.New("invalid hold")
 	ErrLimit       = errors.New("limit reached")
+	// ErrIntentRejected refuses the other hashes of a rejected envelope, whose sender may have signed again.
+	// Unlike ErrRejected it is no verdict on this hash, which needs a notice of its own if it was accepted.
+	ErrIntentRejected = errors.New("rejected with another hash")
 )
 
 // ErrDuplicateIntent is the answer about a transaction whose intent has executed with another hash. Only a lookup shows

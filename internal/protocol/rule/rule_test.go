@@ -75,7 +75,8 @@ func TestInvalidCallsAreRefusedWithTheirReason(t *testing.T) {
 		{authority, newCall(contract.AuthorityAddress, "freeze", contract.HoldsAddress), "expected an account"},
 		{alice, newAuthorize(1, native, 5, rule.MaxHoldSeconds+1), "expiresAt is"},
 		{alice, newAuthorize(1, bob, 5, 10), "is no asset"},
-		{alice, newCall(contract.HoldsAddress, "expire", alice, common.Hash{}), "only the chain calls expire"},
+		{alice, newCall(contract.HoldsAddress, "expire", alice, common.Hash{}, common.Hash{}),
+			"only the chain calls expire"},
 	} {
 		before := c.ledger.Checkpoint()
 		_, err := c.send(test.sender, newTransfer(bob, 1), test.call)
@@ -329,4 +330,21 @@ func TestCheckSuppliesFindsMissingMoney(t *testing.T) {
 		delete(records, effects.NewAccountKey(effects.KindBalance, 1, &owner))
 		require.ErrorContains(t, rule.CheckSupplies(maps.All(records), uint256.Int{7}), message)
 	}
+}
+
+func TestRejectionBansEachHashOfAnIntentUntilItIsReverted(t *testing.T) {
+	c := newTestChain(t, nil)
+	content := envelope.Envelope{Calls: []envelope.Call{newTransfer(bob, 1)}}
+	rejected, other := c.parseEnvelope(alice, authority, content), c.parseEnvelope(alice, bob, content)
+	start := c.ledger.Checkpoint()
+	c.ledger.ApplyNotice(chain.Notice{
+		Hash: rejected.Hash, Rejection: "account is frozen", Sender: alice, IntentID: rejected.Envelope.IntentID,
+	})
+	loaded := (&scenario{testChain: c}).reloadLedger(c.ledger)
+	for _, state := range []*ledger.Ledger{c.ledger, c.ledger.Clone(), loaded} {
+		require.ErrorIs(t, state.Check(rejected), rule.ErrRejected)
+		require.ErrorIs(t, state.Check(other), rule.ErrIntentRejected)
+	}
+	c.ledger.Revert(start)
+	require.NoError(t, c.ledger.Check(other))
 }

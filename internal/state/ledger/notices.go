@@ -24,6 +24,8 @@ type noticeTable struct {
 	records chunkList[noticeRecord]
 	// newest maps a payment hash to 1 + the position of its newest notice.
 	newest map[common.Hash]uint64
+	// rejectionCounts holds the number of notices with each chain.Notice.IntentID.
+	rejectionCounts map[common.Hash]int
 	// config shares the undo records of the notices.
 	config configLog
 }
@@ -71,9 +73,21 @@ func (t *noticeTable) countNotices(at Version) int {
 func (t *noticeTable) addNotice(notice chain.Notice, since Version) {
 	if t.newest == nil {
 		t.newest = make(map[common.Hash]uint64)
+		t.rejectionCounts = make(map[common.Hash]int)
 	}
+	t.countRejection(notice.IntentID, 1)
 	*t.records.appendElement() = noticeRecord{Notice: notice, since: since, previous: t.newest[notice.Hash]}
 	t.newest[notice.Hash] = t.records.end
+}
+
+func (t *noticeTable) countRejection(intentID common.Hash, increment int) {
+	if intentID == (common.Hash{}) {
+		return
+	}
+	t.rejectionCounts[intentID] += increment
+	if t.rejectionCounts[intentID] == 0 {
+		delete(t.rejectionCounts, intentID)
+	}
 }
 
 func (t *noticeTable) removeNewest() {
@@ -81,7 +95,9 @@ func (t *noticeTable) removeNewest() {
 		t.config.removeNewest()
 		return
 	}
-	if record := t.records.getElement(t.records.end - 1); record.previous == 0 {
+	record := t.records.getElement(t.records.end - 1)
+	t.countRejection(record.IntentID, -1)
+	if record.previous == 0 {
 		delete(t.newest, record.Hash)
 	} else {
 		t.newest[record.Hash] = record.previous
@@ -90,5 +106,8 @@ func (t *noticeTable) removeNewest() {
 }
 
 func (t *noticeTable) clone() noticeTable {
-	return noticeTable{records: t.records.clone(), newest: maps.Clone(t.newest), config: t.config}
+	return noticeTable{
+		records: t.records.clone(), newest: maps.Clone(t.newest), rejectionCounts: maps.Clone(t.rejectionCounts),
+		config: t.config,
+	}
 }

@@ -98,15 +98,20 @@ func (l *Ledger) runRule(executor *rule.Executor, payment *chain.Payment) (*effe
 	l.prepareExecutor(executor)
 	computed, err := executor.ComputeEffects(payment)
 	rejection := l.notices.getRejection(&payment.Hash)
-	if rejection == "" {
+	isIntentRejected := payment.Envelope != nil && l.notices.rejectionCounts[payment.Envelope.IntentID] > 0
+	if rejection == "" && !isIntentRejected {
 		return computed, err
 	}
 	if cause, isRefusal := errors.AsType[*RefusalError](err); isRefusal && payment.Envelope != nil && cause.IsSpent() {
-		// Another hash of the intent may have executed since the rejection. This reason makes the gateway look for it.
+		// The intent may have executed with any hash. This reason makes the gateway look for it.
 		cause.Rejection = rejection
 		return nil, cause
 	}
 	refusal := &RefusalError{Reason: ErrRejected, Rejection: rejection, Nonce: payment.Nonce, Value: payment.Value}
+	if rejection == "" {
+		refusal.Reason = fmt.Errorf("%w: the intent %s has a rejection notice",
+			rule.ErrIntentRejected, payment.Envelope.IntentID)
+	}
 	refusal.Balance, refusal.ExpectedNonce = executor.State.GetAccount(payment.Sender)
 	return nil, refusal
 }

@@ -117,6 +117,10 @@ func (c *cluster) checkIntentAnswers(p *payment) {
 		return
 	}
 	c.checkIntentAnswer(p, p.rejection)
+	executed := c.history.paymentTypes.byIntentID[p.Envelope.IntentID]
+	if p.rejection != "" && executed != nil && executed != p && rule.ParseExecutedHash(p.rejection) != executed.Hash {
+		c.fail(CheckAnswer, "payment %s is rejected for %q, but its intent is final as %s", p, p.rejection, executed)
+	}
 	for _, made := range p.calls {
 		if invalid, isInvalid := errors.AsType[*chainview.InvalidPaymentError](made.err); isInvalid {
 			c.checkIntentAnswer(p, invalid.Message)

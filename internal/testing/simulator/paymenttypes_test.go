@@ -149,8 +149,9 @@ func TestVoidedPaymentIsRejectedAfterItsOtherHashOrAFreeze(t *testing.T) {
 	require.True(t, strings.HasPrefix(stolen.rejection, rule.ErrFrozen.Error()), stolen.rejection)
 }
 
-// The first fee payer is frozen during the void, so the sender asks another one.
-func TestResendOfARejectedHashNamesTheOneThatExecutedLater(t *testing.T) {
+// The first fee payer is frozen during the void. The status "rejected" lets the sender sign again, so nobody who has
+// the signed bytes may execute them with another fee payer.
+func TestRejectedIntentExecutesWithNoOtherFeePayer(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, enableAuthority)
 	wallets := s.clients.wallets
@@ -166,8 +167,9 @@ func TestResendOfARejectedHashNamesTheOneThatExecutedLater(t *testing.T) {
 	gateway := s.drawNode(s.gateways)
 	require.ErrorContains(t, s.waitForAnswer(gateway, first).err, rule.ErrRejected.Error())
 	other := s.newEnvelope(wallets[1], wallets[4], content)
-	require.NoError(t, s.waitForAnswer(gateway, other).err)
-	require.ErrorContains(t, s.waitForAnswer(gateway, first).err, other.Hash.Hex())
+	require.ErrorContains(t, s.waitForAnswer(gateway, other).err, "rejected with another hash")
+	content.Nonce++
+	require.NoError(t, s.waitForAnswer(gateway, s.newEnvelope(wallets[1], wallets[4], content)).err)
 }
 
 // A solo producer expires no hold, but its timestamps pass expiresAt, so the voided capture cannot execute again.

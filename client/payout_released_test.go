@@ -61,13 +61,19 @@ func (p *payroll) executeReleased(record map[string]any) error {
 func (p *payroll) writeReleasedJournal(accountedNonce uint64, records ...map[string]any) {
 	block, err := p.cluster.GetHeaderByNumber(-1)
 	require.NoError(p.t, err)
-	contents, err := json.Marshal(map[string]any{
-		"genesisHash": p.cluster.GetGenesis().ComputeHash(), "payer": allocation.DeriveDevnetAddress(0), "payouts": records,
-		"firstNonce": 0, "accountedNonce": accountedNonce, "accountedBlock": block,
+	p.writeJournal(3, map[string]any{
+		"payouts": records, "firstNonce": 0, "accountedNonce": accountedNonce, "accountedBlock": block,
 	})
+}
+
+// writeJournal adds the chain and the payer to fields.
+func (p *payroll) writeJournal(version int, fields map[string]any) {
+	fields["genesisHash"] = p.cluster.GetGenesis().ComputeHash()
+	fields["payer"] = allocation.DeriveDevnetAddress(0)
+	contents, err := json.Marshal(fields)
 	require.NoError(p.t, err)
 	encoded, err := json.Marshal(map[string]any{
-		"version": 3, "checksum": common.Hash(sha256.Sum256(contents)), "contents": json.RawMessage(contents),
+		"version": version, "checksum": common.Hash(sha256.Sum256(contents)), "contents": json.RawMessage(contents),
 	})
 	require.NoError(p.t, err)
 	require.NoError(p.t, os.WriteFile(p.journalPath, encoded, 0o600))
@@ -230,6 +236,25 @@ func TestReleasedReplacementIsNotSentAfterARestore(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrChainReplaced)
 	require.NoError(t, p.executeReleased(records[1]))
 	p.requireRefusedAsOutdated()
+}
+
+// A journal of version 2 has neither its first nonce nor a block, so only the hash shows that a lower nonce was signed.
+func TestReplacementInAJournalOfVersion2IsNotSentAfterARestore(t *testing.T) {
+	// The older copy has paid with the original, or with a replacement of its own.
+	for executedNonce := range uint64(2) {
+		p := newPayroll(t, 1)
+		original, replacement := p.signReleased(p.payouts[0], 0), p.signReleased(p.payouts[0], 2)
+		replacement["replaced"] = []common.Hash{getTransaction(original).Hash()}
+		p.writeJournal(2, map[string]any{"payouts": []any{replacement}, "accountedNonce": 2})
+		for nonce := range uint64(2) {
+			if nonce == executedNonce {
+				require.NoError(t, p.executeReleased(p.signReleased(p.payouts[0], nonce)))
+			} else {
+				p.payFromAnotherProgram(1)
+			}
+		}
+		p.requireRefusedAsOutdated()
+	}
 }
 
 func TestEnvelopeIsNotSentAfterARestoreHasRevivedAReleasedPayment(t *testing.T) {

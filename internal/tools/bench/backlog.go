@@ -11,7 +11,7 @@ import (
 const (
 	minResendDelay = 10 * time.Millisecond
 	maxResendDelay = 320 * time.Millisecond
-	// maxResendBurst bounds what one sender sends at once, so that a refusal wastes few later nonces.
+	// maxResendBurst bounds by how much one release shortens a sender's backlog, so that a refusal wastes few later nonces.
 	maxResendBurst = 256
 	// maxVisitCount bounds the senders that one release looks at, during which no call is written or answered.
 	maxVisitCount = 4096
@@ -25,6 +25,9 @@ type senderBacklog struct {
 	// failed precedes held. They are separate because an insertion into a hot sender's held payments would move megabytes.
 	failed, held []uint32
 	resendAt     time.Duration
+	// newCount is the number of payments that were held since the last release or backoff. A release sends that many
+	// more, or the backlog of a sender above maxResendBurst per minResendDelay would never drain.
+	newCount int
 }
 
 // backlog schedules resends. While a sender has a failed payment, its later payments wait behind
@@ -79,6 +82,7 @@ func (b *backlog) hold(sender, payment uint32) bool {
 	queue := b.bySender[sender]
 	if queue != nil {
 		queue.held = append(queue.held, payment)
+		queue.newCount++
 	}
 	return queue != nil
 }
@@ -95,13 +99,16 @@ func (b *backlog) release(now time.Duration, sentCount int, send func(payment ui
 		queue := b.turns[0]
 		b.turns = b.turns[1:]
 		if queue.resendAt <= now {
-			count := min(len(queue.failed)+len(queue.held), maxResendBurst, available)
+			count := min(len(queue.failed)+len(queue.held), maxResendBurst+queue.newCount, available)
+			queue.newCount = 0
 			failedCount := min(count, len(queue.failed))
 			for _, payment := range slices.Concat(queue.failed[:failedCount], queue.held[:count-failedCount]) {
 				send(payment)
 			}
 			queue.failed, queue.held, queue.resendAt = queue.failed[failedCount:], queue.held[count-failedCount:], now+minResendDelay
 			available, sentCount = available-count, sentCount+count
+		} else if queue.resendAt > now+minResendDelay {
+			queue.newCount = 0
 		}
 		if len(queue.failed)+len(queue.held) == 0 {
 			delete(b.bySender, queue.sender)

@@ -97,6 +97,20 @@ func TestBacklogReleasesInNonceOrderAfterTheDelay(t *testing.T) {
 	require.False(t, queue.hold(7, 5))
 }
 
+func TestBacklogOfAFastSenderDrains(t *testing.T) {
+	const paymentRate, sender = 200_000, 7
+	queue, payment := newBacklog(paymentRate, 1), uint32(0)
+	queue.addFailed(0, sender, payment, 1)
+	for now := time.Duration(0); now < time.Second; now += backlogInterval {
+		for range paymentRate * backlogInterval / time.Second {
+			payment++
+			queue.hold(sender, payment)
+		}
+		queue.release(now, 0, func(uint32) {})
+	}
+	require.Empty(t, queue.turns)
+}
+
 func TestBacklogKeepsToItsBudget(t *testing.T) {
 	queue := newBacklog(10_000, 0.5)
 	for payment := range uint32(100_000) {

@@ -5,9 +5,10 @@ import "time"
 // The shares are of the capacity of the preferred CPUs.
 const (
 	// releaseShare is the use from which the process leaves its preferred CPUs.
-	releaseShare = 0.9
-	// It returns once its own use has stayed within returnShare for a delay.
-	returnShare = 0.75
+	releaseShare = 0.6
+	// It returns once its own use has stayed within returnShare for a delay. A node with a higher use has
+	// bursts, as after each seal, that one CPU would turn into latency.
+	returnShare = 0.3
 	// A confined thread cannot move off a CPU that the hypervisor has taken. So the process also leaves
 	// for stealDelay whenever the steal time passes maxStealShare.
 	maxStealShare = 0.03

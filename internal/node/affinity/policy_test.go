@@ -29,24 +29,28 @@ func useWithBursts(share float64, burstPeriod time.Duration) func(time.Duration)
 }
 
 func TestRareBurstsKeepTheProcessConfined(t *testing.T) {
-	share := measureConfinedShare(useWithBursts(0.6, 8*time.Second))
+	share := measureConfinedShare(useWithBursts(0.25, 8*time.Second))
 	require.Greater(t, share, 0.95)
 	require.Less(t, share, 1.0)
 }
 
 func TestFrequentBurstsReleaseTheProcess(t *testing.T) {
-	require.Less(t, measureConfinedShare(useWithBursts(0.6, time.Second)), 0.05)
+	require.Less(t, measureConfinedShare(useWithBursts(0.25, time.Second)), 0.05)
 }
 
 func TestOtherProcessesReleaseTheProcess(t *testing.T) {
 	require.Less(t, measureConfinedShare(func(now time.Duration) usage {
 		if now%totalPeriod == 0 {
-			return usage{own: 0.3, total: 1}
+			return usage{own: 0.25, total: 1}
 		}
-		return usage{own: 0.3}
+		return usage{own: 0.25}
 	}), 0.1)
 }
 
 func TestStealTimeReleasesTheProcess(t *testing.T) {
-	require.Zero(t, measureConfinedShare(func(time.Duration) usage { return usage{own: 0.3, steal: 0.1} }))
+	require.Zero(t, measureConfinedShare(func(time.Duration) usage { return usage{own: 0.25, steal: 0.1} }))
+}
+
+func TestModerateUseKeepsTheProcessReleased(t *testing.T) {
+	require.Less(t, measureConfinedShare(useWithBursts(0.4, 8*time.Second)), 0.15)
 }

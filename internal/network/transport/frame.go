@@ -16,8 +16,8 @@ const (
 	frameHeaderBytes = 4
 	// readBufferBytes is the size of one TLS record. Frames that fit are decoded without a copy.
 	readBufferBytes = 16 << 10
-	// retainedBufferBytes is the largest buffer that a link keeps between frames.
-	retainedBufferBytes = 512 << 10
+	// retainedBufferBytes is the largest buffer that a link keeps between frames. It has room for a full batch.
+	retainedBufferBytes = 3 << 19
 )
 
 // AppendFrame appends a frame that holds payload.

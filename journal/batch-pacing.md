@@ -59,3 +59,23 @@ Three alternating runs of 12 s on 32 vCPUs, with 0 to 43 core-seconds of steal t
 | 3,000 | 9.2, 9.1, 8.5 | 7.3, 6.7, 6.3 | 2.9 / 6.1, 2.9 / 5.5, 2.5 / 4.6 | 3.1 / 5.5, 2.8 / 5.3, 2.7 / 4.5 |
 | 60,000 | 20.8, 21.0, 20.9 | 10.9, 9.8, 9.6 | 16 / 104, 9 / 47, 7 / 20 | 22 / 69, 20 / 37, 19 / 39 |
 | 120,000 | 26.2, 25.9, 25.7 | 19.1, 17.1, 16.6 | 251 / miss, 65 / 240, 37 / 144 | 28 / 112, 25 / 82, 25 / 91 |
+
+## 4 ms at the load of the requirements
+
+The targets are 3 cores at a p99 of 10 ms, a p99 of 100 ms on 2 cores, and 0.2 cores when idle. Three runs of 6 s at 3,000/s on 32 EPYC vCPUs, with 200,000 wallets, before the vector recovery. Cores include 0.2 to 0.6 of the generator.
+
+| Spacing of batches; of broadcasts | Cores | p99, ms |
+| --- | --- | --- |
+| 1 ms; 4 ms (earlier runs) | about 7.6 | 6.4 to 7.1 |
+| 3 ms; 9 ms | 6.6, 5.4, 5.4 | 15.5, 7.5, 7.3 |
+| **4 ms; 12 ms** | 5.2, 4.9, 5.0 | 9.0, 8.1, 9.2 |
+| The same, confined to 3 cores | 2.6, 2.7, 2.7 | 164, 208, 216 |
+| The same, with `GOMAXPROCS=1` | 2.7, 2.5, 2.6 | miss, 129, 120 |
+| Confined to 2 cores | 1.9 | miss |
+| The same, with three times the queueing term and broadcasts 25 ms apart | 1.9 | miss |
+
+**All three targets are missed.** The guess was that the batches were most of the cost. They are about 5 ms each, and 3 cores remain without them: 0.9 for probes and heartbeats, and about 700 µs for each payment.
+At this rate a gateway has one payment per batch, so each payment wakes six threads by itself: for the call, the Submit, the step, the entry, the heartbeat and the answer.
+
+An idle devnet receives 4,730 messages a second: 2,200 for the gateways' probes, 1,140 for the producers' reads of the log, 990 for heartbeats and 290 for statuses. Every period is already within a factor of about three of the
+250 ms that its proof lasts, so a quarter of the messages would leave no slack. What is left to try: gateways that space their Submits by the leader's spacing when CPU time is short, views of the log without the heartbeats that the reader has, and no probes from a gateway without clients.

@@ -75,3 +75,20 @@ Appending to the brokers directly would save two hops, but the log would no long
 With 30 ms between three sites, the median was 44 ms under the client's own leader and 104 ms under the others, one round trip too many. A
 producer replaced a healthy log gateway only for one twice as fast, and a local gateway is just under twice as fast. With a quarter as the
 threshold it was 74 ms for one remote leader, and about 95 ms for the other, whose host took more steal time than it gave CPU time.
+
+## Removed
+
+After the speed work, the p99 at 100,000 payments/s was 22 ms in most seconds and 40 to 110 ms in a few. The guesses were the handover, the snapshot, the bench's fetch of each block and the disk.
+Switching off snapshots or the fetch left the spikes. Switching off the affinity removed them. A gateway then used 0.4 cores, so it went back to its one CPU after each delay.
+
+Three rounds of 10 s on 32 EPYC vCPUs. The first row already has lower thresholds (leave at 60%, return below 30%), which did not suffice.
+
+| 100,000/s | p99, ms | Cores, with the generator |
+| --- | --- | --- |
+| With affinity | 53, 28, 25 | 17.0, 14.6, 14.2 |
+| Without | 23, 24, 23 | 13.9, 13.9, 13.6 |
+
+The first pair had 2.8 against 0.6 core-seconds of steal time, and the second 2.6 against 0.4, so only the third is a fair comparison.
+
+At 3,000/s with batches 4 ms apart, the affinity saved 0.5 of 5.5 cores and 0.4 ms of the median, with the same p99 of 8 to 9 ms. The tail under load matters more, so the package and `preferred_cpus` are gone.
+Their last version is in the parent of the commit "Remove the CPU affinity".

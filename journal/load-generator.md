@@ -89,3 +89,8 @@ without one of its payments.
 
 go-ethereum 1.17.10 in dev mode, with 1 s blocks and 3,000 wallets, for 8 s each (one run, load average 6): at 1,000/s, receipts at p50
 0.80 s and p99 1.42 s; at 2,500/s, p50 1.44 s, p99 2.25 s and a worst gap of 1.48 s.
+
+## One pass over a receipt
+
+At 100,000 payments/s the generator took 12.6 µs per payment, and 5.5 of them for responses: gjson validated the 1 KB of a receipt and then scanned it again for each of five fields, and the global lock was taken twice.
+fastjson parses once and skips a string with a vector search, and answers now share the lock in groups of 64. Responses take 1.8 µs (one profile each, Intel). fastjson does not refuse control characters in a string; the tests with stock clients would.

@@ -101,3 +101,10 @@ One run on the idle 20-process devnet, with a load average between 50 and 150:
 
 Three alternating runs of 10 s at 3,000 payments/s on 32 vCPUs, with `RawSyscall6` and with `Syscall6`, which tells the scheduler as `net` does.
 The nodes used 8.28, 7.32 and 8.18 cores against 10.41, 9.21 and 10.44, with p99s of 6.8, 5.8 and 6.5 ms against 7.7, 5.7 and 6.4. The package saves a fifth of the CPU time, so it stays.
+
+## Long messages
+
+TLS writes each record of 16 KiB with a system call of its own. Collecting the records of a message into one call was tried with echoes of 160 KiB, in three alternating runs: system time fell by a fifth, user time rose as much,
+and the round trip went from 480 to 660 µs, because the receiver no longer decrypts while the sender encrypts. It was not kept.
+
+A link kept buffers of at most 512 KiB, and at 300,000 payments/s brokers allocated three times the bytes that they stored. The bound is now 1.5 MiB. That was not timed alone.

@@ -58,8 +58,6 @@ type File struct {
 
 	StoresState *bool `toml:"store_state,omitempty"`
 
-	PreferredCPUs []int `toml:"preferred_cpus,omitempty"`
-
 	Verifiers       map[string]string `toml:"verifiers,omitempty"`
 	Replicas        map[string]string `toml:"replicas,omitempty"`
 	StatusEndpoints map[string]string `toml:"status_endpoints,omitempty"`

@@ -77,8 +77,6 @@ type Node struct {
 	BlockCacheBytes uint64
 	// StoresState says whether a gateway keeps the final state on its disk. If it is nil, the size of the ledger decides.
 	StoresState *bool
-	// PreferredCPUs are the CPUs that the node keeps to while they suffice, or nil.
-	PreferredCPUs []int
 
 	RPCLimits    jsonrpc.Limits
 	ReaderLimits readerapi.Limits
@@ -160,7 +158,7 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
 		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
 		Verifiers: parseEndpoints(file.Verifiers), Replicas: parseEndpoints(file.Replicas),
-		AllowedVerifiers: file.AllowedVerifiers, PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
+		AllowedVerifiers: file.AllowedVerifiers, RetentionBlocks: file.RetentionBlocks,
 		WasNeverRestored:  file.WasNeverRestored,
 		HistoryURL:        file.HistoryURL,
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),

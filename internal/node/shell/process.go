@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
-	"github.com/zamora-pay/zanzibar/internal/node/affinity"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/node/eventloop"
 	"github.com/zamora-pay/zanzibar/internal/node/heap"
@@ -87,7 +86,6 @@ func runProcess(
 	err := p.start(startRole)
 	if err == nil {
 		logger.Info("node started")
-		p.keepToPreferredCPUs()
 		select {
 		case <-p.Context.Done():
 		case <-ctx.Done():
@@ -132,16 +130,6 @@ func (p *Process) start(startRole func(*Process) error) error {
 	}
 	p.watchCertificates(certificateReloadInterval)
 	return startRole(p)
-}
-
-func (p *Process) keepToPreferredCPUs() {
-	if len(p.PreferredCPUs) > 0 {
-		p.RunTask(func() {
-			if err := affinity.Run(p.Context, p.PreferredCPUs); err != nil {
-				p.Logger.Warn("field preferred_cpus has no effect", "error", err)
-			}
-		})
-	}
 }
 
 func (p *Process) Drain() {

@@ -94,7 +94,6 @@ func (l *layout) isDialedBy(target, dialer wire.NodeID) bool {
 // buildConfiguration returns a node's configuration, with the proxies in place of the nodes that it dials.
 func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 	file := l.topology.BuildConfiguration(node)
-	file.PreferredCPUs = assignCPUs(l.topology.ListNodes(), listCPUs())[node]
 	limitCaches(file, node.Role, len(l.topology.Gateways))
 	if node.Role == wire.RoleGateway {
 		// The gateways' copies would compete with the producers and brokers for the one disk.

@@ -15,10 +15,6 @@ const (
 	// workers, which run at niceness 10. Dozens of runnable threads above that priority made such a pause last 200 ms.
 	fewCoreLogNiceness = 10
 	fewCoreCount       = 8
-	// producerCPUCount is the number of a producer's preferred CPUs. Other nodes get one.
-	producerCPUCount = 3
-	// clientCPUCount is the number of CPUs that must remain for the clients.
-	clientCPUCount = 2
 	// totalPaymentCacheBytes is shared by the gateways. With the defaults of a machine of its own, the caches of
 	// 12 gateways alone would grow to 3 GiB.
 	totalPaymentCacheBytes = 768 << 20
@@ -45,21 +41,4 @@ func limitCaches(file *config.File, role wire.Role, gatewayCount int) {
 		share := min(totalPaymentCacheBytes/gatewayCount, config.DefaultPaymentCacheBytes)
 		file.PaymentCacheBytes = uint64(max(config.MinPaymentCacheBytes, share))
 	}
-}
-
-// assignCPUs gives each node preferred CPUs of its own, or returns nil if there are too few. The first
-// CPUs, which the kernel tries first for other processes, and the last, which often takes interrupts, stay free.
-func assignCPUs(nodes []wire.NodeID, cpus []int) map[wire.NodeID][]int {
-	assigned, end := map[wire.NodeID][]int{}, len(cpus)-1
-	for _, node := range nodes {
-		start := end - 1
-		if node.Role == wire.RoleProducer {
-			start = end - producerCPUCount
-		}
-		if start < clientCPUCount {
-			return nil
-		}
-		assigned[node], end = cpus[start:end], start
-	}
-	return assigned
 }

@@ -11,14 +11,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-func TestNodesGetSeparateCPUsOnlyIfThereAreEnough(t *testing.T) {
-	nodes := []wire.NodeID{wire.Producer(0), wire.Broker(0), wire.Broker(1)}
-	cpus := []int{0, 2, 4, 6, 8, 10, 12, 14}
-	require.Equal(t, map[wire.NodeID][]int{nodes[0]: {8, 10, 12}, nodes[1]: {6}, nodes[2]: {4}}, assignCPUs(nodes, cpus))
-	require.Nil(t, assignCPUs(nodes, cpus[1:]))
-	require.Nil(t, assignCPUs(nodes, nil))
-}
-
 // Only a privileged process could raise a priority, so the second case can fail only as root.
 func TestLogNodesNeverGetAHigherPriority(t *testing.T) {
 	getNicenessAfter := func(initial int) int {

@@ -40,8 +40,5 @@ func reservePort(port int) (io.Closer, error) {
 	return io.NopCloser(nil), listener.Close()
 }
 
-// listCPUs returns no CPUs, because macOS has no CPU affinity.
-func listCPUs() []int { return nil }
-
 // lowerThreadPriority does nothing, because macOS has no niceness per thread.
 func lowerThreadPriority(wire.Role) {}

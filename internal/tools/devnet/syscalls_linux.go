@@ -41,18 +41,6 @@ func reservePort(port int) (io.Closer, error) {
 	return socket, nil
 }
 
-// listCPUs returns the CPUs that this process may use, as many as its quota allows.
-func listCPUs() (cpus []int) {
-	var allowed unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &allowed) // On failure the set is empty, and no node gets preferred CPUs.
-	for cpu := 0; len(cpus) < min(allowed.Count(), runtime.GOMAXPROCS(0)); cpu++ {
-		if allowed.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus
-}
-
 func getThreadNiceness() int {
 	// The system call returns 20 minus the niceness, and cannot fail for the calling thread.
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())

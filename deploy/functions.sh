@@ -134,9 +134,10 @@ check_other_producers() {
 }
 
 # restart_staged_node NAME installs the staged program and the workstation's node.toml, and restarts the node.
+# It does not wait until the node is ready.
 restart_staged_node() {
 	check_other_producers "$1" && install_staged_program "$1" && install_configuration "$1" &&
-		run_on_node "$1" "sudo systemctl restart zanzibar-$1" </dev/null && wait_until_ready "$1"
+		run_on_node "$1" "sudo systemctl restart zanzibar-$1" </dev/null
 }
 
 # restart_nodes NAME... gives each node the workstation's program and node.toml, and restarts it. It stops at the
@@ -144,7 +145,8 @@ restart_staged_node() {
 restart_nodes() {
 	local name
 	for name in "$@"; do
-		check_configuration "$name" && stage_program "$name" && restart_staged_node "$name" || return
+		check_configuration "$name" && stage_program "$name" && restart_staged_node "$name" &&
+			wait_until_ready "$name" || return
 	done
 }
 
@@ -161,9 +163,9 @@ run_systemctl() {
 
 # upgrade_nodes [--full-stop] gives every node the workstation's program and node.toml, one node at a time. It changes
 # nothing unless the program runs on every machine and can join the cluster. It stops at the first failure, and is safe
-# to repeat. With the earlier program it goes back, until a later protocol version is activated.
+# to repeat. With the earlier program it goes back, until the activation of a later protocol version is recorded.
 upgrade_nodes() {
-	local name role
+	local name role ready=() unready=()
 	[[ $# == 0 || $* == --full-stop ]] || { echo "usage: upgrade_nodes [--full-stop]" >&2; return 2; }
 	for name in $(list_nodes); do
 		check_configuration "$name" || return
@@ -175,8 +177,15 @@ upgrade_nodes() {
 	fi
 	./zanzibar check-upgrade --dir cluster || { echo "no node was changed" >&2; return 1; }
 	for role in verifier gateway broker producer; do
-		for name in $(list_nodes "$role"); do restart_staged_node "$name" || return; done
+		for name in $(list_nodes "$role"); do
+			if wait_until_ready "$name" 10 >/dev/null; then ready+=("$name"); else unready+=("$name"); fi
+		done
 	done
+	[[ ${ready[*]} == *producer-* ]] || { echo "no producer answers /readyz; no node was changed" >&2; return 1; }
+	# Nodes that are not ready, as after a failed upgrade, go first. They go together, because one may wait for another.
+	for name in "${unready[@]}"; do restart_staged_node "$name" || return; done
+	for name in "${unready[@]}"; do wait_until_ready "$name" || return; done
+	for name in "${ready[@]}"; do restart_staged_node "$name" && wait_until_ready "$name" || return; done
 }
 
 # restart_all_staged_nodes installs the staged programs, stops all nodes and starts them again. It continues after a

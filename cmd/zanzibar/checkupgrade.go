@@ -20,8 +20,9 @@ func newCheckUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check-upgrade [--dir DIRECTORY]",
 		Short: "Check that this program can replace the running nodes one at a time",
-		Long: "Fail unless every node is ready and would connect to this program, and this program supports the\n" +
-			"chain's protocol version. It changes nothing. upgrade_nodes of deploy/functions.sh runs it first.",
+		Long: "Fail unless a majority of the producers is ready, every running node would connect to this program,\n" +
+			"and this program supports the chain's protocol version, also a pending one. It changes nothing.\n" +
+			"upgrade_nodes of deploy/functions.sh runs it first.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			nodes, err := endpoints.Load(directory)
@@ -32,7 +33,7 @@ func newCheckUpgradeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = clusterstatus.CheckRollingUpgrade(clusterstatus.Collect(command.Context(), genesis, nodes))
+			err = clusterstatus.CheckRollingUpgrade(genesis, clusterstatus.Collect(command.Context(), genesis, nodes))
 			if errors.Is(err, clusterstatus.ErrNoCommonVersion) {
 				return fmt.Errorf("%w; run upgrade_nodes --full-stop", err)
 			} else if err != nil {

@@ -174,3 +174,33 @@ func TestOneOfFiveProducersIsRestartedOnlyWhileThreeOthersAreReady(t *testing.T)
 		require.Equal(t, isAllowed, err == nil, output)
 	}
 }
+
+// A light gateway is not ready while its only replica is down, so neither may wait for the other's restart.
+func TestUpgradeFirstRestartsAllNodesThatAreNotReady(t *testing.T) {
+	const stubs = `
+chmod +x zanzibar
+check_configuration() { :; }
+stage_program() { :; }
+install_staged_program() { :; }
+install_configuration() { :; }
+run_on_node() { echo "$1"; rm -f "$1.down"; }
+wait_until_ready() { [[ ! -e $1.down && ! ($1 == gateway-0 && -e gateway-1.down) ]]; }
+`
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{
+		"nodes.txt": "producer-0 a\nproducer-1 b\nproducer-2 c\nbroker-0 d\nbroker-1 e\ngateway-0 f\ngateway-1 g\n",
+		"zanzibar":  "#!/bin/sh\n", "producer-2.down": "", "broker-1.down": "", "gateway-1.down": "",
+	})
+	output, err := runDeployScript(t, directory, stubs+"upgrade_nodes")
+	require.NoError(t, err, output)
+	require.Equal(t, "gateway-0 gateway-1 broker-1 producer-2 broker-0 producer-0 producer-1",
+		strings.Join(strings.Fields(output), " "))
+
+	output, err = runDeployScript(t, directory, stubs+`touch broker-1.down; run_on_node() { echo "$1"; }; upgrade_nodes`)
+	require.Error(t, err)
+	require.Equal(t, "broker-1\n", output, "no ready node is restarted while another stays down")
+
+	output, err = runDeployScript(t, directory, stubs+"wait_until_ready() { false; }; upgrade_nodes")
+	require.Error(t, err)
+	require.Equal(t, "no producer answers /readyz; no node was changed\n", output)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -133,4 +134,42 @@ func TestMergeVoids(t *testing.T) {
 		{Block: 33, FirstIndex: 1, LastBlock: 34},
 		{Block: 38, FirstIndex: 2, LastBlock: 45},
 	}, 40))
+}
+
+// fixedView is a Chain with one view.
+type fixedView struct {
+	branchVoids
+	view *chainview.View
+}
+
+func (f fixedView) GetView() (*chainview.View, <-chan struct{}) { return f.view, nil }
+
+func (fixedView) GetFreshness() chainview.Freshness { return chainview.Freshness{} }
+
+func TestPendingActivationIsRequiredUntilItsCancellationIsFinal(t *testing.T) {
+	const current, later = chain.MaxProtocolVersion, chain.MaxProtocolVersion + 1
+	monitor := newTestMonitor(new(bytes.Buffer))
+	schedule := chain.Schedule{Genesis: monitor.options.Genesis}
+	for _, version := range []chain.ProtocolVersion{later, current} {
+		change := schedule.NewChange(100, chain.SettingProtocolVersion, 0, chain.EncodeInteger(uint64(version)))
+		schedule.Changes = append(schedule.Changes, *change)
+	}
+	for name, test := range map[string]struct {
+		changeCount, finalCount int
+		expected                chain.ProtocolVersion
+	}{
+		"no change":                {0, 0, current},
+		"a sequenced activation":   {1, 0, later},
+		"a final activation":       {1, 1, later},
+		"a sequenced cancellation": {2, 1, later},
+		"a final cancellation":     {2, 2, current},
+	} {
+		view := &chainview.View{
+			Final: &chain.Entry{}, ConfigChanges: schedule.Changes[:test.changeCount],
+			FinalConfigChangeCount: test.finalCount,
+		}
+		report := monitor.buildGatewayReport(&gateway.Status{}, 0, fixedView{view: view})
+		assert.Equal(t, current, report.ProtocolVersion, name)
+		assert.Equal(t, test.expected, report.RequiredProtocolVersion, name)
+	}
 }

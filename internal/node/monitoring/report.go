@@ -70,6 +70,9 @@ type BrokerReport struct {
 // GatewayReport describes the state machine behind the public API.
 type GatewayReport struct {
 	BlockReport
+	// RequiredProtocolVersion is the newest that the chain has activated or recorded for a later block. Other releases
+	// read it before they replace this node.
+	RequiredProtocolVersion chain.ProtocolVersion `json:"requiredProtocolVersion"`
 	// ProtocolVersion is that of the newest final block.
 	ProtocolVersion    chain.ProtocolVersion `json:"protocolVersion"`
 	IsFinalFresh       bool                  `json:"isFinalFresh"`
@@ -177,7 +180,11 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: latencies, LatencyMaxima: latencyMaxima, status: status,
 	}
 	if view, _ := source.GetView(); view != nil {
-		report.ProtocolVersion = view.GetFinalSchedule(m.options.Genesis).GetProtocolVersion(view.Final.Block)
+		final, newest := view.GetFinalSchedule(m.options.Genesis), view.GetSchedule(m.options.Genesis)
+		report.ProtocolVersion = final.GetProtocolVersion(view.Final.Block)
+		// A cancellation that is not final may be abandoned.
+		report.RequiredProtocolVersion = max(
+			final.GetProtocolVersion(chain.NewestBlock), newest.GetProtocolVersion(chain.NewestBlock))
 	}
 	report.Voids, report.VoidCount = m.voids.getVoids()
 	if status.Source != (wire.NodeID{}) {

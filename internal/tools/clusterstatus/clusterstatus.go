@@ -55,6 +55,9 @@ type NodeStatus struct {
 	// isWorking is set if the metrics port shows that the node does its part in a preconfirmation.
 	isWorking    bool
 	linkVersions monitoring.LinkVersions
+	// requiredVersion includes a pending activation, and connectedNodes names the nodes that this one has a link to.
+	requiredVersion chain.ProtocolVersion
+	connectedNodes  []string
 }
 
 // ChainStatus is the result of zanzibar_getStatus.
@@ -134,7 +137,8 @@ func describePlacement(genesis *chain.Genesis, statuses []NodeStatus) []string {
 			signerCount++
 		}
 		nodes = append(nodes, placement.Node{
-			Role: id.Role, Site: status.Site, Host: address.Hostname(), IsDown: !status.isWorking,
+			Role: id.Role, Site: status.Site, Host: address.Hostname(), IsLight: status.IsLight,
+			IsDown: !status.isWorking,
 		})
 	}
 	if signerCount != len(genesis.ProducerKeys)+len(genesis.BrokerKeys) {
@@ -148,6 +152,7 @@ func (s *NodeStatus) setFromReport(node *statuspage.Node) {
 	s.State, s.Health, s.Detail = StateReady, node.State, cmp.Or(node.Evidence, report.NotReadyReason)
 	s.Version = report.Version
 	s.linkVersions = report.LinkVersions
+	s.connectedNodes = report.ConnectedNodes
 	s.isWorking = node.IsWorking()
 	s.MinProtocolVersion, s.MaxProtocolVersion = report.MinProtocolVersion, report.MaxProtocolVersion
 	if report.NotReadyReason != "" {
@@ -159,6 +164,7 @@ func (s *NodeStatus) setFromReport(node *statuspage.Node) {
 	}
 	s.Chain = &ChainStatus{Leader: view.Leader, SealedHeight: view.SealedHeight, FinalHeight: view.FinalHeight, Preconfirming: view.IsPreconfirming}
 	s.Chain.ProtocolVersion = view.ProtocolVersion
+	s.requiredVersion = max(view.ProtocolVersion, view.RequiredProtocolVersion)
 	if report.Producer != nil {
 		for _, gateway := range report.Producer.LogGateways {
 			if gateway.IsClosed {

@@ -126,4 +126,10 @@ Preconfirmations survive the loss of 0 of 2 working producers and 0 of 1 working
 If site a is lost, the chain stops, because no producer remains.
 If site b is lost, preconfirmations continue.
 `)
+
+	light := newReportingNode(t, monitoring.Report{Name: "gateway-1", Gateway: fresh})
+	light.Site = "a"
+	light.IsLight = true
+	nodes[1].Site = "b"
+	assert.Contains(t, formatTable(t, append(nodes, light)...), "If site b is lost, gateways fail /readyz")
 }

@@ -1,19 +1,44 @@
 package clusterstatus_test
 
 import (
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/tools/clusterstatus"
 	"github.com/zamora-pay/zanzibar/internal/tools/endpoints"
 )
 
-func TestRollingUpgradeNeedsReadyNodesWithACommonVersion(t *testing.T) {
-	genesis := chainfixture.NewNetwork(1).Genesis
+// checkUpgrade returns the verdict on one gateway and five producers, of which the first downCount do not answer.
+func checkUpgrade(t *testing.T, downCount int, edit func(*monitoring.Report)) error {
+	genesis := chain.NewDefaultGenesis()
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.LargeSize)
+	genesis.BrokerKeys = make([]chain.PublicKey, 1)
+	names := []string{"producer-0", "producer-1", "producer-2", "producer-3", "producer-4", "gateway-0"}
+	var nodes []endpoints.Node
+	for _, name := range names[:downCount] {
+		stopped := httptest.NewServer(nil)
+		stopped.Close()
+		nodes = append(nodes, endpoints.Node{Name: name, MetricsURL: stopped.URL + "/metrics"})
+	}
+	for _, name := range names[downCount:] {
+		report := monitoring.Report{
+			Name: name, LinkVersions: monitoring.GetLinkVersions(),
+			Gateway: &monitoring.GatewayReport{
+				ProtocolVersion: chain.MaxProtocolVersion, RequiredProtocolVersion: chain.MaxProtocolVersion,
+			},
+		}
+		edit(&report)
+		nodes = append(nodes, newReportingNode(t, report))
+	}
+	return clusterstatus.CheckRollingUpgrade(genesis, clusterstatus.Collect(t.Context(), genesis, nodes))
+}
+
+func TestRollingUpgradeNeedsCommonVersionsOnEveryNode(t *testing.T) {
 	for name, test := range map[string]struct {
 		edit     func(*monitoring.Report)
 		expected error
@@ -35,18 +60,40 @@ func TestRollingUpgradeNeedsReadyNodesWithACommonVersion(t *testing.T) {
 		"an activated later protocol": {
 			func(r *monitoring.Report) { r.Gateway.ProtocolVersion++ }, clusterstatus.ErrUnsupportedProtocol,
 		},
-		"a node that catches up": {
-			func(r *monitoring.Report) { r.NotReadyReason = "the node is catching up" }, clusterstatus.ErrNotReady,
+		"a pending activation of a later protocol": {
+			func(r *monitoring.Report) { r.Gateway.RequiredProtocolVersion++ }, clusterstatus.ErrUnsupportedProtocol,
 		},
 	} {
-		report := monitoring.Report{
-			Name: "gateway-0", LinkVersions: monitoring.GetLinkVersions(),
-			Gateway: &monitoring.GatewayReport{ProtocolVersion: chain.MaxProtocolVersion},
-		}
-		test.edit(&report)
-		status := clusterstatus.Collect(t.Context(), genesis, []endpoints.Node{newReportingNode(t, report)})
-		assert.ErrorIs(t, clusterstatus.CheckRollingUpgrade(status), test.expected, name)
+		assert.ErrorIs(t, checkUpgrade(t, 0, func(report *monitoring.Report) {
+			if report.Name == "gateway-0" {
+				test.edit(report)
+			}
+		}), test.expected, name)
 	}
-	down := clusterstatus.Status{Nodes: []clusterstatus.NodeStatus{{State: clusterstatus.StateDown}}}
-	assert.ErrorIs(t, clusterstatus.CheckRollingUpgrade(down), clusterstatus.ErrNotReady)
+}
+
+// A failed upgrade leaves a node that is not ready, which must not prevent a repetition or the way back.
+func TestRollingUpgradeNeedsOnlyAQuorumOfReadyProducers(t *testing.T) {
+	for name, test := range map[string]struct {
+		downCount int
+		unready   string
+		expected  error
+	}{
+		"a gateway catches up":                    {0, "gateway-0", nil},
+		"two producers are down":                  {2, "", nil},
+		"three producers are down":                {3, "", clusterstatus.ErrNotReady},
+		"two are down, and a third one is behind": {2, "producer-4", clusterstatus.ErrNotReady},
+		"every node is down":                      {6, "", clusterstatus.ErrNotReady},
+	} {
+		assert.ErrorIs(t, checkUpgrade(t, test.downCount, func(report *monitoring.Report) {
+			if report.Name == test.unready {
+				report.NotReadyReason = "the node is catching up"
+			}
+		}), test.expected, name)
+	}
+}
+
+func TestRollingUpgradeDoesNotTakeAConnectedNodeForDown(t *testing.T) {
+	err := checkUpgrade(t, 1, func(report *monitoring.Report) { report.ConnectedNodes = []string{"producer-0"} })
+	assert.ErrorIs(t, err, clusterstatus.ErrNoReport)
 }

@@ -21,6 +21,7 @@ type Node struct {
 	Name       string `json:"name"`
 	Role       string `json:"role"`
 	Site       string `json:"site,omitempty"`
+	IsLight    bool   `json:"light,omitempty"`
 	RPCURL     string `json:"rpcUrl,omitempty"`
 	MetricsURL string `json:"metricsUrl,omitempty"`
 }
@@ -56,6 +57,7 @@ func loadTopology(directory string) ([]Node, error) {
 		}
 		node := Node{Name: id.String(), Role: id.Role.String(), MetricsURL: formatURL("http", machine.Ports.Metrics) + "/metrics"}
 		node.Site = machine.Site
+		node.IsLight = machine.IsLight
 		if id.Role.ServesWallets() {
 			file, err := readConfiguration(filepath.Join(provision.GetBundlePath(directory, id), provision.ConfigurationName))
 			if err != nil {

@@ -14,6 +14,8 @@ import (
 type Node struct {
 	Role       wire.Role
 	Site, Host string
+	// IsLight is set for a gateway without a ledger.
+	IsLight bool
 	// IsDown is set for a node that has failed already.
 	IsDown bool
 }
@@ -24,13 +26,17 @@ type outcome string
 const (
 	outcomePreconfirming outcome = "preconfirmations continue"
 	outcomeFinalOnly     outcome = "payments continue without preconfirmations, because the brokers have no majority"
+	outcomeNoReplica     outcome = "gateways fail /readyz and refuse reads, because only light ones remain"
 	outcomeNoGateway     outcome = "only producers take payments, without preconfirmations, because no gateway remains"
 	outcomeProvisional   outcome = "payments stop and blocks are provisional, because the producers have no majority"
 	outcomeStopped       outcome = "the chain stops, because no producer remains"
 )
 
 // census counts the nodes of each role.
-type census struct{ total, remaining map[wire.Role]int }
+type census struct {
+	total, remaining    map[wire.Role]int
+	remainingLightCount int
+}
 
 func countNodes(nodes []Node, isLost func(Node) bool) census {
 	c := census{total: map[wire.Role]int{}, remaining: map[wire.Role]int{}}
@@ -38,6 +44,9 @@ func countNodes(nodes []Node, isLost func(Node) bool) census {
 		c.total[node.Role]++
 		if !node.IsDown && !isLost(node) {
 			c.remaining[node.Role]++
+			if node.IsLight {
+				c.remainingLightCount++
+			}
 		}
 	}
 	return c
@@ -54,6 +63,8 @@ func (c census) getOutcome() outcome {
 		return outcomeProvisional
 	case c.remaining[wire.RoleGateway] == 0:
 		return outcomeNoGateway
+	case c.remaining[wire.RoleGateway] == c.remainingLightCount:
+		return outcomeNoReplica
 	case c.getSpareCount(wire.RoleBroker) < 0:
 		return outcomeFinalOnly
 	default:

@@ -27,7 +27,9 @@ func (t *Topology) DescribePlacement() []string {
 	var nodes []placement.Node
 	for _, id := range t.ListNodes() {
 		machine := t.GetMachine(id)
-		nodes = append(nodes, placement.Node{Role: id.Role, Site: machine.Site, Host: machine.Host})
+		nodes = append(nodes, placement.Node{
+			Role: id.Role, Site: machine.Site, Host: machine.Host, IsLight: machine.IsLight,
+		})
 	}
 	return placement.Describe(nodes)
 }

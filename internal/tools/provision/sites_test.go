@@ -25,3 +25,16 @@ func TestExampleOfFiveProducersSurvivesTheLossOfEachSite(t *testing.T) {
 		require.ErrorContains(t, err, "producer-4: field site is "+expected)
 	}
 }
+
+func TestSiteOfEveryGatewayWithALedgerIsAFailureDomain(t *testing.T) {
+	contents, err := os.ReadFile("../../../deploy/topology-five.toml")
+	require.NoError(t, err)
+	topology, err := ParseTopology(contents)
+	require.NoError(t, err)
+	for index, gateway := range topology.Gateways {
+		topology.Gateways[index].IsLight = gateway.Site != "east"
+	}
+	lines := topology.DescribePlacement()
+	require.Contains(t, lines[1], "If site east is lost, gateways fail /readyz")
+	require.Equal(t, "If site north is lost, preconfirmations continue.", lines[2])
+}

@@ -88,3 +88,24 @@ func TestTwoSlowProducersOfFiveBothLoseTheirTurns(t *testing.T) {
 	heal()
 	s.end()
 }
+
+// The gateways relay their probes through the follower with the lowest index, whether or not it could lead.
+func TestLeaderThatNoGatewayHearsHandsOverAlthoughTheRelayCannotLead(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.producerCount = 5
+		parameters.turnLength = 1000
+	})
+	leader, relay := s.findLeader(), s.nodes[0]
+	if relay == leader {
+		relay = s.nodes[1]
+	}
+	healDisk := relay.hangDisk()
+	s.advance(time.Second)
+	healLinks := s.addLinkFault("one-way cut", linkFault{from: leader.toSet(), to: s.gateways, isWithholding: true})
+	s.advance(50 * millisecond)
+	s.waitForPreconfirmation(450 * millisecond)
+	healDisk()
+	healLinks()
+	s.end()
+}

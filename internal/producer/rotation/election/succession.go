@@ -99,9 +99,13 @@ func (s *Succession) SelectEarly(now monotime.Time, tip Tip, isResigned, isFit b
 	if now-s.reachedAt <= s.timeouts.TakeoverTimeout {
 		return nil, ""
 	}
-	successor := s.peers.Find(func(p *tracker.Peer) bool {
-		return now-s.relayedAtByPeer[p.Index] < s.timeouts.PeerAckTimeout && canSucceed(p)
-	})
+	isRelay := func(p *tracker.Peer) bool { return now-s.relayedAtByPeer[p.Index] < s.timeouts.PeerAckTimeout }
+	successor := s.peers.Find(func(p *tracker.Peer) bool { return isRelay(p) && canSucceed(p) })
+	if successor == nil && s.peers.Members().ToleratesSeveralFailures() && s.peers.Find(isRelay) != nil {
+		// The gateways use one relay, which may be the second faulty producer. A successor that they do not reach
+		// either hands over in turn, and is skipped from then on.
+		successor = s.peers.Find(canSucceed)
+	}
 	s.isUnreachable = s.isUnreachable || successor != nil
 	return successor, "the gateways reach only a peer"
 }

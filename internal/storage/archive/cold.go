@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
@@ -65,13 +67,16 @@ type coldHistory struct {
 	absent blockSet
 	// linked holds blocks of earlier generations whose objects are known to be of this chain.
 	linked blockSet
-	cache  *coldCache
+	// finalSeals holds the seal hashes of blocks that were final, although their objects lack a quorum's signatures.
+	finalSeals *lru.Cache[common.Hash, struct{}]
+	cache      *coldCache
 }
 
 func newColdHistory(store *Store) *coldHistory {
 	cold := &coldHistory{
 		Store: store, storage: store.options.Storage, storedAt: map[uint64]time.Time{},
 		comparedMemory: semaphore.NewWeighted(maxComparedBytes), cache: newColdCache(),
+		finalSeals: lru.NewCache[common.Hash, struct{}](cachedFinalSealCount),
 	}
 	cold.ctx, cold.cancel = context.WithCancel(context.Background())
 	cold.checked.set(cold.getProgress().Checked)

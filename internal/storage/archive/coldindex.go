@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -43,18 +42,13 @@ func (c *coldHistory) openIndex(ctx context.Context) (*history.Index, error) {
 	if last, height := index.GetCoverage().GetHeight(), c.state.Height.Load(); last > height {
 		return nil, fmt.Errorf("the index in the storage reaches block %d, and the archive only %d", last, height)
 	}
+	// The chain of a disk is never replaced, so the files that it has used before need no check.
+	checked := c.getProgress().Indexed
 	err = index.RemoveForeignFiles(func(number uint64) (common.Hash, bool, error) {
-		if hash, err := c.blocks.ReadBlockHash(number); err == nil {
-			return hash, true, nil
-		}
-		block, err := c.storage.ReadBlock(ctx, number, c.verifier)
-		if errors.Is(err, coldstore.ErrAbsent) || errors.Is(err, coldstore.ErrCorrupt) {
-			// The file is then all that is left of the block.
+		if checked.Covers(number, number) {
 			return common.Hash{}, false, nil
-		} else if err != nil {
-			return common.Hash{}, false, err
 		}
-		return block.Seal.Seal().BlockHash, true, nil
+		return c.findBlockHash(ctx, number, index)
 	})
 	return index, err
 }
@@ -69,7 +63,7 @@ func (c *coldHistory) moveExpiredIndex(ctx context.Context) error {
 		c.coldIndex.Store(index)
 	}
 	index := c.coldIndex.Load()
-	err := index.TakeRuns(ctx, c.index, c.getDeletionFloor())
+	err := index.TakeRuns(ctx, c.index, c.getIndexFloor())
 	if !slices.Equal(index.GetCoverage(), c.getProgress().Indexed) {
 		err = errors.Join(err, c.saveProgress())
 	}
@@ -182,56 +176,39 @@ func (c *coldHistory) indexGap(ctx context.Context, gap history.Range) (missing 
 	return missing, nil
 }
 
-// findParentHash returns the hash of the seal entry of a block, as the next one names it. It returns the zero hash if
-// that one is not known to be of this chain.
-func (c *coldHistory) findParentHash(ctx context.Context, number uint64) (common.Hash, error) {
-	if next, err := c.blocks.ReadUndecodedBlock(number + 1); err == nil {
-		return next.Entries[0].Parent, nil
-	}
-	if !c.getIndexableCoverage().Covers(number+1, number+1) {
-		return common.Hash{}, nil
-	}
-	next, err := c.storage.ReadBlock(ctx, number+1, c.verifier)
-	if errors.Is(err, coldstore.ErrAbsent) || errors.Is(err, coldstore.ErrCorrupt) {
-		return common.Hash{}, nil
-	} else if err != nil {
-		return common.Hash{}, err
-	}
-	return next.Parent, nil
-}
-
 // indexBackward goes from the last of blocks to the first, so that each is linked to the chain before it is indexed.
 // After an error, next is the block that has failed.
 func (c *coldHistory) indexBackward(ctx context.Context, blocks history.Range) (next uint64, _ error) {
-	expected, err := c.findParentHash(ctx, blocks.Last)
+	parent, err := c.findParentHashes(ctx, blocks.Last, c.coldIndex.Load())
 	if err != nil {
 		return blocks.Last, err
 	}
 	next = blocks.Last
-	visitErr := c.storage.VisitBlocks(
-		ctx,
-		blocks.Last,
-		blocks.First,
-		c.verifier,
+	addBlock := func(stored *history.SingleBlock) error {
+		if parent == nil {
+			if err := c.checkOnChain(ctx, stored); err != nil {
+				return err
+			}
+		} else if stored.Seal.Hash != parent.sealEntry {
+			// A peer that holds the block will replace the object.
+			return fmt.Errorf("the storage has a block %d of another chain", next)
+		}
+		block, err := chain.DecodeBlock(stored.GetEncodedBlock())
+		if err != nil {
+			return err
+		}
+		c.index.Add(block)
+		parent = &parentHashes{sealEntry: stored.Parent}
+		next--
+		return c.index.FlushAtBound(ctx)
+	}
+	visitErr := c.storage.VisitBlocks(ctx, blocks.Last, blocks.First, c.verifier,
 		func(stored *history.SingleBlock) bool {
-			if expected != (common.Hash{}) && stored.Seal.Hash != expected {
-				// A peer that holds the block will replace the object.
-				err = fmt.Errorf("the storage has a block %d of another chain", next)
-				return false
-			}
-			var block *chain.Block
-			if block, err = chain.DecodeBlock(stored.GetEncodedBlock()); err != nil {
-				return false
-			}
-			c.index.Add(block)
-			expected = stored.Parent
-			next--
-			err = c.index.Flush(ctx)
+			err = addBlock(stored)
 			return err == nil
-		},
-	)
+		})
 	c.state.Progress.Notify()
-	return next, cmp.Or(err, visitErr)
+	return next, cmp.Or(c.index.Flush(ctx), err, visitErr)
 }
 
 // limitToAbsent returns those of blocks whose index a producer may copy from its peers. c may be nil.
@@ -245,7 +222,7 @@ func (c *coldHistory) limitToAbsent(blocks history.Coverage) history.Coverage {
 // copyStoredSegment stores the first blocks of gap from the storage, and returns the last of them.
 func (c *coldHistory) copyStoredSegment(ctx context.Context, gap history.Range) (last uint64, _ error) {
 	var segment history.SegmentBuilder
-	var newest *chain.Entry
+	var newest *history.SingleBlock
 	// A block of a replaced chain links neither to the block before it nor to the one after it.
 	previous, _ := c.blocks.ReadSeal(gap.First - 1)
 	err := c.storage.VisitBlocks(ctx, gap.First, gap.Last, c.verifier, func(block *history.SingleBlock) bool {
@@ -253,7 +230,8 @@ func (c *coldHistory) copyStoredSegment(ctx context.Context, gap history.Range) 
 			return false
 		}
 		segment.Add(block)
-		previous, newest = block.Seal, block.Seal
+		previous = block.Seal
+		newest = block
 		return !segment.IsFull()
 	})
 	if segment.IsEmpty() {
@@ -262,48 +240,5 @@ func (c *coldHistory) copyStoredSegment(ctx context.Context, gap history.Range) 
 	if err := c.checkOnChain(ctx, newest); err != nil {
 		return 0, err
 	}
-	return newest.Block, c.importSegment(ctx, segment.Blocks, segment.Write)
-}
-
-// checkOnChain fails if the block of seal, and so any before it, may be of a chain that a recovery has replaced.
-func (c *coldHistory) checkOnChain(ctx context.Context, seal *chain.Entry) error {
-	if chain.GetGeneration(seal.Epoch) == c.GetGeneration() || c.linked.get().Covers(seal.Block, seal.Block) {
-		return nil
-	}
-	// The hash links are followed up to a block that is stored or of this generation, or to the newest snapshot.
-	snapshot, _ := c.state.ReadSnapshotSeal()
-	current := seal
-	isAnchored := func() (isDecided, isSame bool) {
-		if snapshot != nil && snapshot.Block == current.Block {
-			return true, snapshot.Hash == current.Hash
-		}
-		if next, err := c.blocks.ReadUndecodedBlock(current.Block + 1); err == nil {
-			return true, next.Entries[0].Parent == current.Hash
-		}
-		return chain.GetGeneration(current.Epoch) == c.GetGeneration(), true
-	}
-	var err error
-	isDecided, isSame := isAnchored()
-	if !isDecided {
-		err = c.storage.VisitBlocks(
-			ctx,
-			seal.Block+1,
-			math.MaxUint64,
-			c.verifier,
-			func(block *history.SingleBlock) bool {
-				isDecided, isSame = true, false
-				if block.Parent == current.Hash {
-					current = block.Seal
-					isDecided, isSame = isAnchored()
-				}
-				return !isDecided
-			},
-		)
-	}
-	if err != nil || !isSame {
-		return fmt.Errorf("block %d of the storage is not linked to this chain: %s", seal.Block,
-			cmp.Or(err, fmt.Errorf("block %d has another parent", current.Block+1)).Error())
-	}
-	c.linked.add(history.Coverage{{First: seal.Block, Last: current.Block}})
-	return nil
+	return newest.Seal.Block, c.importSegment(ctx, segment.Blocks, segment.Write)
 }

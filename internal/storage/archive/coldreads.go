@@ -48,30 +48,12 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 		case err != nil:
 			return nil, err
 		}
-		if err := c.checkIndexedBlock(block); err != nil {
+		if err := c.checkIndexedBlock(c.ctx, block, c.coldIndex.Load()); err != nil {
 			return nil, err
 		}
 		c.cache.add(block)
 		return block, nil
 	})
-}
-
-// checkIndexedBlock fails unless the index shows that a block of an earlier generation is on this chain.
-func (c *coldHistory) checkIndexedBlock(block *history.SingleBlock) error {
-	if chain.GetGeneration(block.Seal.Epoch) == c.GetGeneration() {
-		return nil
-	}
-	slot := chain.Slot{Block: block.Seal.Block}
-	for _, index := range []*history.Index{c.index, c.prunedIndex.Index, c.coldIndex.Load()} {
-		if index == nil {
-			continue
-		}
-		slots, _, err := index.Lookup(history.GetBlockKey(block.Seal.Seal().BlockHash), slot, slot.Block, 1)
-		if len(slots) > 0 || err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: no index shows that block %d of the storage is final", chainview.ErrUnavailable, slot.Block)
 }
 
 // readEither returns the result of readLocal, unless the local disk lacks the block.

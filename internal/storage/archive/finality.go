@@ -118,8 +118,8 @@ func (s *Store) ReadFinalityCertificates(blocks history.Range) (held []chain.Fin
 			lastError = err
 			continue
 		}
-		if block := chain.SummarizeBlock(seal); certificate.Block != block {
-			certificate = s.buildFinalityCertificate(block)
+		if block := chain.SummarizeBlock(seal); certificate.Block != block || !certificate.IsComplete() {
+			certificate = s.buildFinalityCertificate(block).Merge(certificate.Signatures, s.verifier)
 		}
 		held = append(held, certificate)
 	}

@@ -128,7 +128,8 @@ func (e *finalityExchange) storeVoted(blocks history.Range) (missing []chain.Fin
 	// A block that the producer lacks is left to the backfill.
 	held, _ := s.ReadFinalityCertificates(blocks)
 	voted := slices.DeleteFunc(slices.Clone(held), func(certificate chain.FinalityCertificate) bool {
-		return !certificate.IsComplete() || stored[certificate.Block.Number-blocks.First].Block == certificate.Block
+		previous := stored[certificate.Block.Number-blocks.First]
+		return !certificate.IsComplete() || previous.Block == certificate.Block && previous.IsComplete()
 	})
 	return slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete), s.segments.WriteFinality(voted)
 }

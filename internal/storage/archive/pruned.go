@@ -29,6 +29,10 @@ func (s *Store) getDeletionFloor() uint64 {
 	return min(s.getRetentionFloor(), s.state.GetFallbackHeight()+1)
 }
 
+// getIndexFloor returns the oldest block that stays in the main index. The index of a block moves to the storage only
+// after the block, because a replaced disk takes an indexed block for an uploaded one.
+func (s *Store) getIndexFloor() uint64 { return s.cold.limitToVerified(s.getDeletionFloor()) }
+
 func (s *Store) getCompactor() history.Compactor {
 	return history.Compactor{Main: s.index, Pruned: s.prunedIndex}
 }
@@ -38,7 +42,9 @@ func (s *Store) CountLookupPages() int { return s.getCompactor().CountSearchedPa
 
 func (s *Store) mergeIndexFiles(ctx context.Context, lane history.MergeLane) error {
 	for {
-		if isMoreDue, err := s.getCompactor().Compact(ctx, lane, s.getDeletionFloor()); err != nil || !isMoreDue {
+		compactor, floor := s.getCompactor(), s.getDeletionFloor()
+		compactor.Waiting = history.Range{First: s.getIndexFloor(), Last: floor - 1}
+		if isMoreDue, err := compactor.Compact(ctx, lane, floor); err != nil || !isMoreDue {
 			return err
 		}
 	}

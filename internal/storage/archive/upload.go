@@ -226,8 +226,7 @@ func (c *coldHistory) planReplacement(
 	if !required.Finality.IsComplete() {
 		required.Finality = chain.FinalityCertificate{}
 	}
-	lacksFinality := required.Finality.IsComplete() && !stored.Proofs.Finality.IsComplete()
-	if !lacksFinality && stored.Proofs.Includes(required) {
+	if stored.Proofs.Includes(required) {
 		return nil, nil
 	}
 	return c.planSegment(own.Blocks, &stored.Proofs)

@@ -87,12 +87,12 @@ func (s *Store) ListBlocks(ctx context.Context, first uint64, maxCount int) (sto
 	if first > maxBlockNumber {
 		return nil, nil
 	}
-	objects, err := s.list(ctx, blocksDirectory, s.getBlockKey(max(first, 1)-1), maxCount)
+	objects, err := s.list(ctx, blocksDirectory, s.getBlockKey(max(first, 1)-1), maxCount, func(key string) bool {
+		blocks, isValid := history.ParseRangeName(path.Base(key), history.SegmentSuffix)
+		return isValid && key == s.getBlockKey(blocks.First)
+	})
 	for _, object := range objects {
-		blocks, isValid := history.ParseRangeName(path.Base(object.Key), history.SegmentSuffix)
-		if !isValid || object.Key != s.getBlockKey(blocks.First) {
-			return nil, s.ReportCorruption(fmt.Errorf("%s is not the key of a block", object.Key))
-		}
+		blocks, _ := history.ParseRangeName(path.Base(object.Key), history.SegmentSuffix)
 		stored = stored.Merge(history.Coverage{blocks})
 	}
 	return stored, err

@@ -51,7 +51,9 @@ func (x *indexStorage) getKey(name string) string { return path.Join(x.store.roo
 
 func (x *indexStorage) ListFiles() (names []string, _ error) {
 	// An index with more files than are listed has a gap, which is indexed again.
-	objects, err := x.store.list(x.ctx, x.directory, "", maxListedCount)
+	objects, err := x.store.list(x.ctx, x.directory, "", maxListedCount, func(key string) bool {
+		return key == x.getKey(path.Base(key))
+	})
 	for _, object := range objects {
 		names = append(names, path.Base(object.Key))
 		x.fileBytes.Store(path.Base(object.Key), object.ByteCount)

@@ -35,15 +35,19 @@ func (s *Store) getSnapshotKey(id SnapshotID) string {
 	return path.Join(s.root, snapshotsDirectory, fmt.Sprintf(snapshotNameFormat, id.Generation, id.Height))
 }
 
+// parseSnapshotKey is the inverse of getSnapshotKey. Its result for any other key is arbitrary.
+func parseSnapshotKey(key string) (id SnapshotID) {
+	_, _ = fmt.Sscanf(path.Base(key), snapshotNameFormat, &id.Generation, &id.Height)
+	return id
+}
+
 // ListSnapshots returns the stored snapshots, newest first.
 func (s *Store) ListSnapshots(ctx context.Context) (ids []SnapshotID, _ error) {
-	objects, err := s.list(ctx, snapshotsDirectory, "", maxListedCount)
+	objects, err := s.list(ctx, snapshotsDirectory, "", maxListedCount, func(key string) bool {
+		return key == s.getSnapshotKey(parseSnapshotKey(key))
+	})
 	for _, object := range objects {
-		var id SnapshotID
-		_, err := fmt.Sscanf(path.Base(object.Key), snapshotNameFormat, &id.Generation, &id.Height)
-		if err == nil && object.Key == s.getSnapshotKey(id) {
-			ids = append(ids, id)
-		}
+		ids = append(ids, parseSnapshotKey(object.Key))
 	}
 	slices.SortFunc(ids, func(a, b SnapshotID) int { return b.Compare(a) })
 	return ids, err

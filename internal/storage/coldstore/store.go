@@ -167,11 +167,10 @@ func (s *Store) read(ctx context.Context, key string, offset, byteCount, maxByte
 	return contents.Bytes(), err
 }
 
-// list returns up to maxCount objects below directory whose keys follow after.
+// list returns up to maxCount objects below directory whose keys follow after. It leaves out those that isOwnKey
+// refuses, such as the temporary files of NFS or of a copy tool.
 func (s *Store) list(
-	ctx context.Context,
-	directory, after string,
-	maxCount int,
+	ctx context.Context, directory, after string, maxCount int, isOwnKey func(string) bool,
 ) (objects []objectstore.Object, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -179,7 +178,9 @@ func (s *Store) list(
 		if err != nil {
 			return nil, s.classifyError(err)
 		}
-		objects = append(objects, object)
+		if isOwnKey(object.Key) {
+			objects = append(objects, object)
+		}
 		if len(objects) == maxCount {
 			break
 		}

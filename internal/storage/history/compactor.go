@@ -37,6 +37,9 @@ type Compactor struct {
 	Main *Index
 	// Pruned may be the zero value.
 	Pruned PrunedIndex
+	// Waiting holds the expired blocks whose index cannot leave Main yet. The files that end there are merged with each
+	// other.
+	Waiting Range
 }
 
 // mergePlan is adjacent file runs. growth is the ratio of their size to that of the largest.
@@ -98,6 +101,12 @@ func (c Compactor) Compact(ctx context.Context, lane MergeLane, floor uint64) (i
 	}
 	maxItemCount := maxFileBytes / itemBytes
 	index, plan := c.Main, chooseMerge(c.Main.listRuns(), floor, maxItemCount)
+	waitingRuns := slices.DeleteFunc(c.Main.listRuns(), func(current *run) bool {
+		return !c.Waiting.Contains(current.blocks.Last)
+	})
+	if waitingPlan := chooseMerge(waitingRuns, 0, maxItemCount); waitingPlan.growth > plan.growth {
+		plan = waitingPlan
+	}
 	if prunedPlan := chooseMerge(c.listPrunedRuns(), 0, maxItemCount); prunedPlan.growth > plan.growth {
 		index, plan = c.Pruned.Index, prunedPlan
 	}

@@ -163,10 +163,16 @@ func (x *Index) insertRuns(runs ...*run) {
 }
 
 // Flush writes the runs in memory to files once they reach their bound. It blocks while the disk is full.
-func (x *Index) Flush(ctx context.Context) error {
+func (x *Index) Flush(ctx context.Context) error { return x.flushRuns(ctx, true) }
+
+// FlushAtBound is Flush for a caller that adds blocks in descending order. It leaves the runs before a file in memory,
+// each of which would otherwise become a file of its own.
+func (x *Index) FlushAtBound(ctx context.Context) error { return x.flushRuns(ctx, false) }
+
+func (x *Index) flushRuns(ctx context.Context, flushesBeforeFile bool) error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
-	for inputs := x.chooseFlush(); inputs != nil; inputs = x.chooseFlush() {
+	for inputs := x.chooseFlush(flushesBeforeFile); inputs != nil; inputs = x.chooseFlush(flushesBeforeFile) {
 		err := diskio.RetryWhileFull(
 			ctx,
 			x.logger,
@@ -195,8 +201,9 @@ func (x *Index) FlushAll(ctx context.Context) error {
 	}
 }
 
-// chooseFlush returns adjacent runs in memory that have reached a bound, or that a file follows.
-func (x *Index) chooseFlush() []*run {
+// chooseFlush returns adjacent runs in memory that have reached a bound, or that a file follows if flushesBeforeFile is
+// set.
+func (x *Index) chooseFlush(flushesBeforeFile bool) []*run {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	var group []*run
@@ -208,7 +215,8 @@ func (x *Index) chooseFlush() []*run {
 		if next.file == nil {
 			group, itemCount = append(group, next), itemCount+next.itemCount
 		}
-		if len(group) > 0 && (next.file != nil || itemCount >= maxMemoryItems || len(group) >= x.maxMemoryRuns) {
+		isAtBound := itemCount >= maxMemoryItems || len(group) >= x.maxMemoryRuns
+		if len(group) > 0 && (isAtBound || next.file != nil && flushesBeforeFile) {
 			return group
 		}
 	}
@@ -289,9 +297,9 @@ func (x *Index) readBack(ctx context.Context, blocks Range, limiter *rate.Limite
 }
 
 // RemoveForeignFiles drops each file that lacks the hash which getBlockHash gives for its last block. That hash covers
-// the earlier blocks too.
+// the earlier blocks too. It takes the newest file first, so getBlockHash may rely on the files after number.
 func (x *Index) RemoveForeignFiles(getBlockHash func(number uint64) (_ common.Hash, isKnown bool, _ error)) error {
-	for _, current := range x.listRuns() {
+	for _, current := range slices.Backward(x.listRuns()) {
 		last := chain.Slot{Block: current.blocks.Last}
 		hash, isKnown, err := getBlockHash(last.Block)
 		if err != nil {

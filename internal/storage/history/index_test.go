@@ -46,7 +46,7 @@ func addBlocks(t testing.TB, index *Index, first, last uint64) {
 }
 
 func compactFully(t testing.TB, index *Index) {
-	compactor := Compactor{index, openPrunedIndex(t)}
+	compactor := Compactor{Main: index, Pruned: openPrunedIndex(t)}
 	for isMoreDue := true; isMoreDue; {
 		var err error
 		isMoreDue, err = compactor.Compact(t.Context(), MergeLanes[0], 0)

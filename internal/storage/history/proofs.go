@@ -15,7 +15,8 @@ import (
 type BlockProofs struct {
 	// Certificates.Block is the number of the block.
 	Certificates chain.BlockCertificates
-	// Finality is the zero value if there is none. A stored one is complete.
+	// Finality is the zero value if there is none. It is incomplete only in a copy of a segment, and in one
+	// that was restored from an object storage.
 	Finality chain.FinalityCertificate
 }
 
@@ -44,6 +45,9 @@ func (p BlockProofs) Merge(newer BlockProofs) BlockProofs {
 }
 
 func (p BlockProofs) lacksFinality(other BlockProofs) bool {
+	if other.Finality.IsComplete() && !p.Finality.IsComplete() {
+		return true
+	}
 	return other.hasFinality() && (!p.hasFinality() || p.Finality.Block != other.Finality.Block)
 }
 

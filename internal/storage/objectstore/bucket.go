@@ -13,6 +13,10 @@ import (
 // ErrNotFound reports that the storage has answered, and has no such object.
 var ErrNotFound = errors.New("no such object")
 
+var errUserName = errors.New(
+	"the URL has a user name, expected credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+)
+
 // UnknownSize is the byteCount of an Upload whose size is not known in advance.
 const UnknownSize = -1
 
@@ -41,21 +45,19 @@ type Bucket interface {
 	Delete(ctx context.Context, key string) error
 }
 
-// Open returns the bucket at an s3:// or a file:// URL. It makes no request.
+// Open returns the bucket at an s3:// or a file:// URL. It makes no request. No error repeats the URL, which may
+// hold a secret.
 func Open(rawURL string) (Bucket, error) {
 	location, err := url.Parse(rawURL)
 	switch {
 	case err != nil:
-		// The error of url.Parse would repeat a password.
-		return nil, fmt.Errorf("the URL is malformed: %w", errors.Unwrap(err))
+		return nil, errors.New("the URL is malformed, expected s3://BUCKET/PREFIX or file:///DIRECTORY")
 	case location.User != nil:
-		return nil, errors.New(
-			"the URL has a user name, expected credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
-		)
+		return nil, errUserName
 	case location.Scheme == "s3":
 		return openS3(location)
 	case location.Scheme == "file":
 		return openDirectory(location)
 	}
-	return nil, fmt.Errorf("the URL is %q, expected s3://BUCKET/PREFIX or file:///DIRECTORY", rawURL)
+	return nil, fmt.Errorf("the URL has the scheme %q, expected s3://BUCKET/PREFIX or file:///DIRECTORY", location.Scheme)
 }

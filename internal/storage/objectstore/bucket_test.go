@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -141,17 +143,28 @@ func TestS3(t *testing.T) {
 	requireOutage(t, bucket)
 }
 
+func TestNotFoundPageOfAProxyIsAnOutage(t *testing.T) {
+	s3test.SetCredentials(t)
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	requireOutage(t, openBucket(t, "s3://bucket?region=test&endpoint="+proxy.URL))
+}
+
 func TestBadURLIsRefused(t *testing.T) {
 	for rawURL, expected := range map[string]string{
-		"":                                  "expected s3://",
-		"/var/history":                      "expected s3://",
-		"https://127.0.0.1/bucket":          "expected s3://",
-		"file://relative/path":              "absolute path",
-		"s3://":                             "the bucket",
-		"s3://key:secret@bucket":            "user name",
-		"s3://key:secret@bucket:port":       "malformed",
-		"s3://bucket?endpont=x":             `"endpont"`,
-		"s3://bucket?endpoint=127.0.0.1:90": "the endpoint",
+		"":                            "expected s3://",
+		"/var/history":                "expected s3://",
+		"https://127.0.0.1/bucket":    "expected s3://",
+		"file://relative/path":        "absolute path",
+		"s3://":                       "the bucket",
+		"s3://key:secret@bucket":      "user name",
+		"s3://key:secret@bucket:port": "malformed",
+		"s3://key:secret/rest@bucket": "malformed",
+		"https://127.0.0.1/bucket?signature=secret":        "expected s3://",
+		"file:///history?token=secret":                     "absolute path",
+		"s3://bucket?endpoint=http://key:secret@127.0.0.1": "user name",
+		"s3://bucket?endpont=x":                            `"endpont"`,
+		"s3://bucket?endpoint=127.0.0.1:90":                "the endpoint",
 	} {
 		_, err := objectstore.Open(rawURL)
 		require.ErrorContains(t, err, expected, rawURL)

@@ -23,7 +23,7 @@ type directoryBucket struct{ root string }
 
 func openDirectory(location *url.URL) (Bucket, error) {
 	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" || location.Fragment != "" {
-		return nil, fmt.Errorf("the URL is %q, expected file:// and an absolute path", location)
+		return nil, errors.New("the URL has a host, a query or a relative path, expected file:// and an absolute path")
 	}
 	return directoryBucket{filepath.Clean(location.Path)}, nil
 }

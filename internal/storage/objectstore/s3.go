@@ -55,6 +55,9 @@ func openS3(location *url.URL) (Bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the endpoint is malformed, expected https://HOST[:PORT] or http://HOST[:PORT]")
 	}
+	if endpoint.User != nil {
+		return nil, errUserName
+	}
 	isSecure := endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(isSecure)
 	if err != nil {
@@ -122,6 +125,9 @@ func (b *s3Bucket) Get(ctx context.Context, key string, offset, byteCount int64)
 	}
 	body, _, _, err := b.client.GetObject(ctx, b.name, b.getName(key), options)
 	switch failure := minio.ToErrorResponse(err); {
+	case failure.Code == minio.NoSuchKey && failure.XMLName.Local == "":
+		// The library reports any 404 so, also that of a proxy which has lost its route to the storage.
+		return nil, fmt.Errorf("%s: status 404 without an S3 error document", key)
 	case failure.Code == minio.NoSuchKey:
 		return nil, fmt.Errorf("%s: %w", key, ErrNotFound)
 	case failure.StatusCode == http.StatusRequestedRangeNotSatisfiable:

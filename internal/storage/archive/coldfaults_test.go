@@ -1,0 +1,251 @@
+package archive
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+// uploadChain returns a storage with the blocks up to 30 and no index. Each object has two finality signatures if
+// hasFinality is set, and else that of producer 0.
+func uploadChain(t *testing.T, uploaded *archivetest.Chain, hasFinality bool) *faultyBucket {
+	bucket := newFaultyBucket(t)
+	options := bucket.newOptions(uploaded, 0)
+	if hasFinality {
+		options.Remote = newClient(uploaded, startSigner(t, uploaded, 1, Options{}).advance(30).endpoint)
+	}
+	bucket.setFault(downBucket)
+	producer := startProducer(t, uploaded, options).advance(30)
+	if hasFinality {
+		producer.waitForFinalityCertificates(30)
+	}
+	bucket.setFault(healthyBucket)
+	for number := uint64(1); number <= 30; number++ {
+		require.NoError(t, producer.cold.ensureStored(t.Context(), number, true))
+	}
+	archivetest.WaitUntil(t, func() bool { return len(bucket.findPaths(t, "snapshots/*.snapshot")) > 0 })
+	producer.stop()
+	return bucket
+}
+
+// restoreSnapshotOnly returns a producer that does not run, and has only the snapshot of block 30.
+func restoreSnapshotOnly(t *testing.T, final *archivetest.Chain, options Options) *testProducer {
+	source := startProducer(t, final, Options{}).advance(30).takeSnapshot()
+	source.stop()
+	options.Directory = source.options.Directory
+	for _, name := range []string{datadir.BlocksName, datadir.IndexName} {
+		require.NoError(t, os.RemoveAll(source.getPath(name)))
+	}
+	return restoreProducer(t, final, options, StoredEntries{IsReplaced: true})
+}
+
+// openReplacedProducer is restoreSnapshotOnly with an open cold index.
+func openReplacedProducer(t *testing.T, final *archivetest.Chain, options Options) *testProducer {
+	replaced := restoreSnapshotOnly(t, final, options)
+	require.NoError(t, replaced.cold.moveExpiredIndex(t.Context()))
+	return replaced
+}
+
+func (p *testProducer) raiseGeneration() {
+	recovered := *p.newestFinal.Load()
+	recovered.Generation++
+	p.newestFinal.Store(&recovered)
+}
+
+func TestObjectOfAnotherChainDeletesNoIndexFile(t *testing.T) {
+	t.Parallel()
+	const forkBlock = 11
+	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
+	producer := startProducer(t, final, bucket.newOptions(final, 5))
+	for _, height := range []uint64{forkBlock, 20} {
+		require.NoError(t, producer.advance(height).index.FlushAll(t.Context()))
+	}
+	producer.takeSnapshot().restart(nil).advance(30).takeSnapshot().waitUntilOffloaded().waitUntilUploaded().stop()
+	other := uploadChain(t, archivetest.NewForkedChain(t, 30, forkBlock), true)
+	require.NoError(t, os.Rename(other.findBlockPath(t, forkBlock), bucket.findBlockPath(t, forkBlock)))
+
+	for _, started := range []*testProducer{
+		restoreProducer(t, final, producer.options, StoredEntries{}),
+		restoreSnapshotOnly(t, final, bucket.newOptions(final, 5)),
+	} {
+		require.NoError(t, started.cold.moveExpiredIndex(t.Context()))
+		require.Equal(t, history.Coverage{{First: 1, Last: 20}}, started.cold.getIndexedCoverage())
+	}
+}
+
+func TestReplacedProducerUsesNoIndexOfAReplacedChainWhoseObjectsRemain(t *testing.T) {
+	t.Parallel()
+	const forkBlock = 11
+	final, lost, bucket := archivetest.NewForkedChain(t, 30, forkBlock), archivetest.NewChain(t, 30), newFaultyBucket(t)
+	startWithExpiredBlocks(t, lost, bucket.newOptions(lost, 5)).waitUntilOffloaded().waitUntilUploaded().stop()
+	replaced := restoreSnapshotOnly(t, final, bucket.newOptions(final, 5))
+	replaced.raiseGeneration()
+	openErr := replaced.cold.moveExpiredIndex(t.Context())
+	_, err := replaced.GetColdLookups().FindLocalPayment(getFirstPayment(final, forkBlock).Hash, 20)
+	require.Error(t, err, "the payment is final")
+	require.Error(t, openErr)
+}
+
+func TestSealedBlockThatIsNotFinalIsNeitherServedNorSignedNorCopied(t *testing.T) {
+	t.Parallel()
+	const forkBlock = 11
+	final, abandoned := archivetest.NewChain(t, 30), archivetest.NewForkedChain(t, 30, forkBlock)
+	bucket := newFaultyBucket(t)
+	producer := startWithExpiredBlocks(t, final, bucket.newOptions(final, 5)).waitUntilOffloaded().waitUntilUploaded()
+	require.NoError(t, os.Rename(
+		uploadChain(t, abandoned, false).findBlockPath(t, forkBlock), bucket.findBlockPath(t, forkBlock),
+	))
+
+	_, err := producer.GetBlock(t.Context(), forkBlock)
+	require.ErrorIs(t, err, chainview.ErrUnavailable)
+	require.Positive(t, producer.GetStorageStatus().CorruptObjectCount)
+	certificate, _ := producer.GetFinalityCertificate(t.Context(), summarizeBlock(abandoned, forkBlock))
+	require.Empty(t, certificate.Signatures)
+
+	replaced := openReplacedProducer(t, final, bucket.newOptions(final, 0))
+	_, _ = replaced.cold.copyStoredSegment(t.Context(), history.Range{First: 1, Last: 20})
+	require.False(t, replaced.blocks.GetCoverage().Covers(forkBlock, forkBlock))
+}
+
+func TestReplacedProducerIndexesNoBlockOfAReplacedChain(t *testing.T) {
+	t.Parallel()
+	const forkBlock = 11
+	final, lost := archivetest.NewForkedChain(t, 30, forkBlock), archivetest.NewChain(t, 30)
+	options := uploadChain(t, lost, true).newOptions(final, 5)
+	options.Remote = newClient(final, startSigner(t, final, 1, Options{}).advance(30).endpoint)
+	replaced := openReplacedProducer(t, final, options)
+	replaced.raiseGeneration()
+
+	indexErr := replaced.cold.indexStoredBlocks(t.Context())
+	_, err := replaced.GetColdLookups().ReadSeal(forkBlock)
+	require.Error(t, err)
+	require.Empty(t, replaced.index.GetCoverage().Intersect(history.Coverage{{First: forkBlock, Last: 30}}))
+	require.Error(t, indexErr)
+}
+
+func TestPeerConfirmsTheBlocksBeforeALostObject(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	bucket := uploadChain(t, final, false)
+	require.NoError(t, os.Remove(bucket.findBlockPath(t, 11)))
+	options := bucket.newOptions(final, 5)
+	options.Remote = newClient(final, startSigner(t, final, 1, Options{}).advance(30).endpoint)
+	replaced := openReplacedProducer(t, final, options)
+	require.ErrorContains(t, replaced.cold.indexStoredBlocks(t.Context()), "lacks the blocks 11 to 11")
+	require.Equal(t, history.Coverage{{First: 1, Last: 10}, {First: 12, Last: 25}}, replaced.index.GetCoverage())
+	_, err := replaced.GetColdLookups().ReadSeal(3)
+	require.NoError(t, err)
+}
+
+func TestIndexOfStoredBlocksIsNotOneFilePerBlock(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	replaced := openReplacedProducer(t, final, uploadChain(t, final, true).newOptions(final, 5))
+	replaced.index.Add(final.Blocks[26])
+	require.NoError(t, replaced.index.FlushAll(t.Context()))
+	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
+	require.Equal(t, history.Coverage{{First: 1, Last: 26}}, replaced.index.GetDurableCoverage())
+	require.Equal(t, 2, replaced.CountLookupPages())
+}
+
+func TestProducersRestoredFromTheStorageCompleteItsFinalitySignatures(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	bucket := uploadChain(t, final, false)
+	var options Options
+	var restored *testProducer
+	for _, index := range []uint8{1, 2} {
+		path := t.TempDir()
+		_, err := backup.RestoreFromStorage(t.Context(), coldstore.New(bucket, final.Network.Genesis), path,
+			wire.Producer(index), final.Network.Genesis, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		options.Directory = filepath.Join(path, "archive")
+		restored = startSigner(t, final, index, options)
+		options.Remote = newClient(final, restored.endpoint)
+	}
+	certificate, err := restored.GetFinalityCertificate(t.Context(), summarizeBlock(final, 30))
+	require.NoError(t, err)
+	require.True(t, certificate.IsComplete())
+	restored.waitForFinalityCertificates(30)
+}
+
+// blockRefusingBucket accepts every object but a block, like a storage whose backlog of blocks has not drained yet.
+type blockRefusingBucket struct{ *faultyBucket }
+
+func (b blockRefusingBucket) Put(ctx context.Context, key string, upload objectstore.Upload) error {
+	if strings.HasSuffix(key, history.SegmentSuffix) {
+		return syscall.ENOSPC
+	}
+	return b.faultyBucket.Put(ctx, key, upload)
+}
+
+func TestReplacedProducerIsNotReadyBeforeTheExpiredBlocksAreUploaded(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
+	options := bucket.newOptions(final, 5)
+	options.Storage = coldstore.New(blockRefusingBucket{bucket}, final.Network.Genesis)
+	predecessor := startProducer(t, final, options).advance(25).takeSnapshot()
+	require.NoError(t, predecessor.index.FlushAll(t.Context()))
+	predecessor.advance(30).takeSnapshot().stop()
+	predecessor = restoreProducer(t, final, predecessor.options, StoredEntries{})
+	require.NoError(t, predecessor.cold.moveExpiredIndex(t.Context()))
+	predecessor.stop()
+
+	peer := startSigner(t, final, 1, Options{RetentionBlocks: 5}).advance(30)
+	options.Remote = newClient(final, peer.endpoint)
+	replaced := restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run()
+	archivetest.WaitUntil(t, func() bool {
+		return replaced.cold.coldIndex.Load() != nil && !replaced.proofCopy.isPending.Load()
+	})
+	require.Never(t, func() bool { return replaced.CountUncopiedBlocks() == 0 }, time.Second, 5*time.Millisecond,
+		"after the replacement of the peer, no disk and no object would have the blocks up to 25")
+}
+
+func TestIndexFilesAreMergedDuringAnOutageOfTheStorage(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
+	bucket.setFault(downBucket)
+	producer := startProducer(t, final, bucket.newOptions(final, 1))
+	for height := uint64(1); height <= 30; height++ {
+		require.NoError(t, producer.advance(height).takeSnapshot().index.FlushAll(t.Context()))
+	}
+	require.NoError(t, producer.mergeIndexFiles(t.Context(), history.MergeLanes[0]))
+	require.LessOrEqual(t, producer.CountLookupPages(), 20)
+}
+
+func TestForeignObjectAmongTheBlocksIsIgnored(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	bucket := uploadChain(t, final, true)
+	// NFS renames a replaced file that is still open, and a copy tool leaves its own.
+	for _, path := range []string{bucket.findBlockPath(t, 7) + ".partial", bucket.findBlockPath(t, 30) + ".partial"} {
+		require.NoError(t, os.WriteFile(path, nil, diskio.FileMode))
+	}
+	options := bucket.newOptions(final, 5)
+	height, err := options.Storage.FindHeight(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 30, height)
+	replaced := openReplacedProducer(t, final, options)
+	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
+	location, err := replaced.GetColdLookups().FindLocalPayment(common.Hash{1}, 25)
+	require.NoError(t, err)
+	require.Nil(t, location)
+}

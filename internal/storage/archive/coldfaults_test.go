@@ -217,6 +217,8 @@ func TestReplacedProducerIsNotReadyBeforeTheExpiredBlocksAreUploaded(t *testing.
 	})
 	require.Never(t, func() bool { return replaced.CountUncopiedBlocks() == 0 }, time.Second, 5*time.Millisecond,
 		"after the replacement of the peer, no disk and no object would have the blocks up to 25")
+	_, err := newClient(final, replaced.endpoint).GetBlock(t.Context(), 3)
+	require.ErrorIs(t, err, chainview.ErrUnavailable, "the block is not pruned")
 }
 
 func TestIndexFilesAreMergedDuringAnOutageOfTheStorage(t *testing.T) {
@@ -248,4 +250,30 @@ func TestForeignObjectAmongTheBlocksIsIgnored(t *testing.T) {
 	location, err := replaced.GetColdLookups().FindLocalPayment(common.Hash{1}, 25)
 	require.NoError(t, err)
 	require.Nil(t, location)
+}
+
+func TestIndexOfPrunedBlocksIsCopiedFromThePeersStorage(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
+	// The only index file also covers retained blocks, so it has not moved to the pruned index.
+	earlier := startProducer(t, final, Options{}).advance(20).takeSnapshot().restart(nil).advance(28)
+	earlier.waitUntilComplete()
+	require.NoError(t, earlier.index.FlushAll(t.Context()))
+	earlier.takeSnapshot().stop()
+	earlier = startProducer(t, final, Options{Directory: earlier.options.Directory, RetentionBlocks: 5})
+	archivetest.WaitUntil(t, func() bool { return !earlier.blocks.GetCoverage().Covers(1, 1) })
+	earlier.stop()
+
+	options := bucket.newOptions(final, 1)
+	options.Directory = earlier.options.Directory
+	peer := startProducer(t, final, options).advance(29).takeSnapshot().advance(30).takeSnapshot()
+	archivetest.WaitUntil(t, func() bool { return !peer.index.GetCoverage().Covers(1, 1) })
+	options = bucket.newOptions(final, 1)
+	options.Signer, options.ProducerIndex = final.Network.Producers[1], 1
+	options.Remote = newClient(final, peer.endpoint)
+	replaced := restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run()
+	replaced.waitForHistory()
+	require.True(t, replaced.getIndexableCoverage().Covers(1, 30), replaced.getIndexableCoverage())
+	_, err := newClient(final, replaced.endpoint).FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 29)
+	require.ErrorIs(t, err, chainview.ErrPaymentPruned)
 }

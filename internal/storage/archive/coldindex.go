@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -68,6 +69,18 @@ func (c *coldHistory) moveExpiredIndex(ctx context.Context) error {
 		err = errors.Join(err, c.saveProgress())
 	}
 	return err
+}
+
+// exportIndex is history.Index.Export. A file that has moved to the storage may be all that is left of the blocks
+// which were pruned before that was configured.
+func (c *coldHistory) exportIndex(output io.Writer, blocks history.Range) error {
+	if index := c.coldIndex.Load(); index != nil {
+		return index.Export(output, blocks)
+	}
+	if len(c.getIndexedCoverage().Intersect(history.Coverage{blocks})) > 0 {
+		return errors.New("the index in the object storage is not open yet")
+	}
+	return fmt.Errorf("index of blocks %d to %d: %w", blocks.First, blocks.Last, history.ErrMissing)
 }
 
 func (c *coldHistory) mergeFiles(ctx context.Context, lane history.MergeLane) error {

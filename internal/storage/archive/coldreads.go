@@ -29,7 +29,8 @@ func (s *Store) GetColdLookups() archiveapi.Lookups {
 	return coldReader{s.cold}
 }
 
-// readStoredBlock fails with chainview.ErrPruned only for a block that this producer has never seen in the storage.
+// readStoredBlock fails with chainview.ErrPruned only for a block that this producer has never seen in the storage,
+// and does not expect there.
 func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, error) {
 	if block, isCached := c.cache.get(number); isCached {
 		return block, nil
@@ -39,10 +40,13 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 		return nil, fmt.Errorf("block %d: %w", number, history.ErrMissing)
 	}
 	return readBounded(c.cache, strconv.FormatUint(number, 10), func() (*history.SingleBlock, error) {
+		isAwaited := !c.getIndexableCoverage().Merge(c.absent.get()).Covers(number, number)
 		block, err := c.storage.ReadBlock(c.ctx, number, c.verifier)
 		switch {
 		case errors.Is(err, coldstore.ErrAbsent) && c.checked.get().Covers(number, number):
 			return nil, c.storage.ReportCorruption(fmt.Errorf("block %d is lost", number))
+		case errors.Is(err, coldstore.ErrAbsent) && isAwaited:
+			return nil, fmt.Errorf("%w: block %d is not in the object storage yet", chainview.ErrUnavailable, number)
 		case errors.Is(err, coldstore.ErrAbsent):
 			return nil, fmt.Errorf("%w: block %d is not in the object storage", chainview.ErrPruned, number)
 		case err != nil:

@@ -225,6 +225,9 @@ func (s *Store) ExportIndex(body io.Writer, blocks history.Range) error {
 	if errors.Is(err, history.ErrMissing) {
 		err = s.index.Export(body, blocks)
 	}
+	if errors.Is(err, history.ErrMissing) && s.cold != nil {
+		err = s.cold.exportIndex(body, blocks)
+	}
 	// The index of a stored block will be rebuilt, so it is not lost.
 	if errors.Is(err, history.ErrMissing) && len(s.blocks.GetCoverage().Intersect(history.Coverage{blocks})) == 0 {
 		// Unlike other errors, this one does not make the client suspect the producer.

@@ -72,7 +72,7 @@ func OpenIndex(directory string, options IndexOptions) (*Index, error) {
 }
 
 // OpenRemoteIndex is OpenIndex for files that are slow to reach. It reads each new file back before it relies on it.
-// It gets its blocks from TakeRuns, and supports no scrub, export or backup.
+// It gets its blocks from TakeRuns, and supports no scrub or backup.
 func OpenRemoteIndex(storage RunStorage, options IndexOptions) (*Index, error) {
 	return loadIndex(&Index{isRemote: true, storage: storage}, options)
 }

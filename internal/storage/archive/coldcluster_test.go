@@ -1,0 +1,201 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+var storageSeedCount = flag.Uint64("storage-seed-count", 2, "`number` of seeds of TestProducersShareAFaultyStorage")
+
+const (
+	sharedStorageHeight    = 30
+	sharedStorageRetention = 3
+	// sharedStorageStepPause lets the background tasks run between two blocks.
+	sharedStorageStepPause = 100 * time.Millisecond
+)
+
+// storageCluster runs the archives of all producers at once, with all their tasks, on one storage. The seed selects
+// the faults but not the order of the tasks.
+type storageCluster struct {
+	t         *testing.T
+	random    *rand.Rand
+	final     *archivetest.Chain
+	bucket    *faultyBucket
+	producers []atomic.Pointer[testProducer]
+	// endpoints outlast the restarts.
+	endpoints []archiveapi.Endpoint
+	// height is stored by every producer.
+	height atomic.Uint64
+}
+
+func TestProducersShareAFaultyStorage(t *testing.T) {
+	t.Parallel()
+	for seed := *firstDiskSeed; seed < *firstDiskSeed+*storageSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			newChain, producerCount := archivetest.NewChain, 3
+			if seed%2 == 0 {
+				newChain, producerCount = archivetest.NewChainOfFiveProducers, 5
+			}
+			c := &storageCluster{
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), final: newChain(t, sharedStorageHeight),
+				bucket: newFaultyBucket(t), producers: make([]atomic.Pointer[testProducer], producerCount),
+			}
+			c.run()
+		})
+	}
+}
+
+func (c *storageCluster) startProducer(index int, directory string, stored StoredEntries) {
+	options := c.bucket.newOptions(c.final, sharedStorageRetention)
+	options.Signer, options.ProducerIndex = c.final.Network.Producers[index], uint8(index)
+	options.Directory, options.sealDelay, options.snapshotCheckPeriod = directory, time.Millisecond, 0
+	options.Remote = newClient(c.final, slices.Delete(slices.Clone(c.endpoints), index, index+1)...)
+	c.producers[index].Store(restoreProducer(c.t, c.final, options, stored).run().advance(c.height.Load()))
+}
+
+func (c *storageCluster) run() {
+	for index := range c.producers {
+		c.endpoints = append(c.endpoints, archivetest.StartServer(c.t, func(w http.ResponseWriter, r *http.Request) {
+			if producer := c.producers[index].Load(); producer != nil {
+				forwardRequest(w, r, producer.endpoint)
+			} else {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+	}
+	for index := range c.producers {
+		c.startProducer(index, "", StoredEntries{})
+	}
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	var reading errgroup.Group
+	for _, endpoint := range c.endpoints {
+		reader := newClient(c.final, endpoint)
+		reading.Go(func() error { return c.readUntilCanceled(ctx, reader) })
+	}
+	for height := uint64(1); height <= sharedStorageHeight; height++ {
+		for index := range c.producers {
+			c.producers[index].Load().advance(height)
+		}
+		c.height.Store(height)
+		c.applyRandomSteps()
+		time.Sleep(sharedStorageStepPause)
+	}
+	c.bucket.setFault(healthyBucket)
+	for index := range c.producers {
+		c.checkWhole(c.producers[index].Load())
+	}
+	cancel()
+	require.NoError(c.t, reading.Wait())
+}
+
+func (c *storageCluster) applyRandomSteps() {
+	if c.random.IntN(3) == 0 {
+		faults := []bucketFault{healthyBucket, healthyBucket, downBucket, fullBucket, corruptingBucket}
+		c.bucket.setFault(faults[c.random.IntN(len(faults))])
+	}
+	for index := range c.producers {
+		producer := c.producers[index].Load()
+		switch step := c.random.IntN(16); {
+		case step < 6:
+			producer.takeSnapshot()
+		case step < 9:
+			require.NoError(c.t, producer.index.FlushAll(c.t.Context()))
+		case step < 12:
+			c.producers[index].Store(nil)
+			producer.stop()
+			c.startProducer(index, producer.options.Directory, StoredEntries{})
+		case step == 12 && c.isEveryProducerReady():
+			c.producers[index].Store(nil)
+			producer.stop()
+			c.startProducer(index, "", StoredEntries{IsReplaced: true})
+		}
+	}
+}
+
+func (c *storageCluster) isEveryProducerReady() bool {
+	for index := range c.producers {
+		if c.producers[index].Load().CountUncopiedBlocks() > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *storageCluster) checkWhole(producer *testProducer) {
+	archivetest.WaitUntil(c.t, func() bool {
+		for number := uint64(1); number <= sharedStorageHeight; number++ {
+			if c.checkBlock(c.t.Context(), newClient(c.final, producer.endpoint), number) != nil {
+				return false
+			}
+		}
+		return producer.CountMissingBlocks() == 0
+	})
+	c.final.CheckReader(c.t, producer, 0, sharedStorageHeight)
+	for number := uint64(1); number <= sharedStorageHeight; number++ {
+		_, err := producer.GetFinalityCertificate(c.t.Context(), summarizeBlock(c.final, number))
+		require.NoError(c.t, err)
+	}
+}
+
+// readUntilCanceled returns the first answer that is neither right nor chainview.ErrUnavailable.
+func (c *storageCluster) readUntilCanceled(ctx context.Context, reader archiveapi.Reader) error {
+	for step := uint64(0); ; step++ {
+		time.Sleep(10 * time.Millisecond)
+		err := c.checkBlock(ctx, reader, 1+step%max(1, c.height.Load()))
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil && !errors.Is(err, chainview.ErrUnavailable) {
+			return err
+		}
+	}
+}
+
+func (c *storageCluster) checkBlock(ctx context.Context, reader archiveapi.Reader, number uint64) error {
+	height, expected := max(number, c.height.Load()), c.final.Blocks[number]
+	checkAnswer := func(name string, isRight bool, err error) error {
+		if err == nil && !isRight {
+			err = errors.New("the answer is wrong")
+		}
+		if err != nil {
+			return fmt.Errorf("%s of block %d at height %d: %w", name, number, height, err)
+		}
+		return nil
+	}
+	block, err := reader.GetBlock(ctx, number)
+	isSame := err == nil && block.SealEntry().Hash == expected.SealEntry().Hash
+	if err := checkAnswer("the entries", isSame, err); err != nil {
+		return err
+	}
+	marks, err := reader.GetVoids(ctx, number, number)
+	err = checkAnswer("the voids", slices.Equal(marks, history.NewVoidSet([]*chain.Block{expected}).Marks), err)
+	if err != nil || expected.SealEntry().Count == 0 {
+		return err
+	}
+	slot := chain.Slot{Block: number}
+	payment := chain.FindPayment(expected.Entries, slot)
+	location, err := reader.FindPayment(ctx, payment.Hash, height)
+	if err := checkAnswer("a payment", location != nil && location.Slot == slot, err); err != nil {
+		return err
+	}
+	listed, err := reader.ListPayments(ctx, payment.To, slot, height, 1)
+	return checkAnswer("a listing", len(listed) == 1 && listed[0].Slot == slot, err)
+}

@@ -277,3 +277,18 @@ func TestIndexOfPrunedBlocksIsCopiedFromThePeersStorage(t *testing.T) {
 	_, err := newClient(final, replaced.endpoint).FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 29)
 	require.ErrorIs(t, err, chainview.ErrPaymentPruned)
 }
+
+func TestBlocksThatExpireBeforeTheirSignaturesStillGetThem(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
+	bucket.setFault(downBucket)
+	producer := startWithExpiredBlocks(t, final, bucket.newOptions(final, 5))
+	producer.stop()
+	options := producer.options
+	options.Remote = newClient(final, startSigner(t, final, 1, Options{}).advance(30).endpoint)
+	producer = restoreProducer(t, final, options, StoredEntries{})
+	require.NoError(t, producer.exchange.sweep(t.Context()))
+	for index, certificate := range producer.segments.ReadFinality(history.Range{First: 1, Last: 30}) {
+		require.True(t, certificate.IsComplete(), "block %d", index+1)
+	}
+}

@@ -88,6 +88,7 @@ func (s *Store) getFinalHeight() uint64 {
 }
 
 // readFinalSeal is ReadSeal, but also finds a block that waits for the disk. That block is final already.
+// With an object storage, it also finds an expired block that is still stored, because its proofs are kept for good.
 func (s *Store) readFinalSeal(number uint64) (*chain.Entry, error) {
 	var seal *chain.Entry
 	s.mu.Lock()
@@ -97,6 +98,11 @@ func (s *Store) readFinalSeal(number uint64) (*chain.Entry, error) {
 	s.mu.Unlock()
 	if seal != nil {
 		return seal, nil
+	}
+	if s.cold != nil {
+		if seal, err := s.blocks.ReadSeal(number); err == nil {
+			return seal, nil
+		}
 	}
 	return s.ReadSeal(number)
 }

@@ -79,6 +79,9 @@ func (e *finalityExchange) followHead(ctx context.Context) {
 func (e *finalityExchange) sweep(ctx context.Context) error {
 	s := e.store
 	floor := s.getRetentionFloor()
+	if s.cold != nil {
+		floor = s.getProofFloor()
+	}
 	for last := s.state.Height.Load(); last >= floor; {
 		blocks, startTime := getNewestRange(floor, last), time.Now()
 		if err := s.checkTailSpace(); err != nil {

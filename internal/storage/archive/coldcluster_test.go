@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -141,14 +142,13 @@ func (c *storageCluster) isEveryProducerReady() bool {
 }
 
 func (c *storageCluster) checkWhole(producer *testProducer) {
-	archivetest.WaitUntil(c.t, func() bool {
+	reader := newClient(c.final, producer.endpoint)
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		for number := uint64(1); number <= sharedStorageHeight; number++ {
-			if c.checkBlock(c.t.Context(), newClient(c.final, producer.endpoint), number) != nil {
-				return false
-			}
+			require.NoError(t, c.checkBlock(c.t.Context(), reader, number))
 		}
-		return producer.CountMissingBlocks() == 0
-	})
+		require.Zero(t, producer.CountMissingBlocks())
+	}, time.Minute, 10*time.Millisecond)
 	c.final.CheckReader(c.t, producer, 0, sharedStorageHeight)
 	for number := uint64(1); number <= sharedStorageHeight; number++ {
 		_, err := producer.GetFinalityCertificate(c.t.Context(), summarizeBlock(c.final, number))

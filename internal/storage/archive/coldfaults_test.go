@@ -120,7 +120,7 @@ func TestSealedBlockThatIsNotFinalIsNeitherServedNorSignedNorCopied(t *testing.T
 	certificate, _ := producer.GetFinalityCertificate(t.Context(), summarizeBlock(abandoned, forkBlock))
 	require.Empty(t, certificate.Signatures)
 
-	replaced := openReplacedProducer(t, final, bucket.newOptions(final, 0))
+	replaced := restoreSnapshotOnly(t, final, bucket.newOptions(final, 0))
 	_, _ = replaced.cold.copyStoredSegment(t.Context(), history.Range{First: 1, Last: 20})
 	require.False(t, replaced.blocks.GetCoverage().Covers(forkBlock, forkBlock))
 }
@@ -229,8 +229,7 @@ func TestIndexFilesAreMergedDuringAnOutageOfTheStorage(t *testing.T) {
 	for height := uint64(1); height <= 30; height++ {
 		require.NoError(t, producer.advance(height).takeSnapshot().index.FlushAll(t.Context()))
 	}
-	require.NoError(t, producer.mergeIndexFiles(t.Context(), history.MergeLanes[0]))
-	require.LessOrEqual(t, producer.CountLookupPages(), 20)
+	archivetest.WaitUntil(t, func() bool { return producer.CountLookupPages() <= 20 })
 }
 
 func TestForeignObjectAmongTheBlocksIsIgnored(t *testing.T) {

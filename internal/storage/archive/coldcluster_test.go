@@ -56,7 +56,7 @@ func TestProducersShareAFaultyStorage(t *testing.T) {
 				newChain, producerCount = archivetest.NewChainOfFiveProducers, 5
 			}
 			c := &storageCluster{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), final: newChain(t, sharedStorageHeight),
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), final: newChain(t, sharedStorageHeight+2),
 				bucket: newFaultyBucket(t), producers: make([]atomic.Pointer[testProducer], producerCount),
 			}
 			c.run()
@@ -101,6 +101,12 @@ func (c *storageCluster) run() {
 		time.Sleep(sharedStorageStepPause)
 	}
 	c.bucket.setFault(healthyBucket)
+	// A corrupt object is repaired once two snapshots follow its block.
+	for height := uint64(sharedStorageHeight + 1); height <= sharedStorageHeight+2; height++ {
+		for index := range c.producers {
+			c.producers[index].Load().advance(height).takeSnapshot()
+		}
+	}
 	for index := range c.producers {
 		c.checkWhole(c.producers[index].Load())
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -22,6 +23,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // uploadChain returns a storage with the blocks up to 30 and no index. Each object has two finality signatures if
@@ -290,4 +292,21 @@ func TestBlocksThatExpireBeforeTheirSignaturesStillGetThem(t *testing.T) {
 	for index, certificate := range producer.segments.ReadFinality(history.Range{First: 1, Last: 30}) {
 		require.True(t, certificate.IsComplete(), "block %d", index+1)
 	}
+}
+
+func TestKnownIssueCorruptObjectOfAnExpiredBlockWaitsForTwoSnapshots(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
+	options := bucket.newOptions(final, 5)
+	options.Signer, options.ProducerIndex = final.Network.Producers[1], 1
+	peer := startProducer(t, final, options).advance(29).waitUntilUploaded()
+	archivetest.CorruptFile(t, bucket.findBlockPath(t, 3))
+	options = bucket.newOptions(final, 5)
+	options.Remote = newClient(final, peer.takeSnapshot().advance(30).endpoint)
+	replaced := openReplacedProducer(t, final, options)
+	knownbug.ExpectFailure(t, "ops-149", func() error {
+		return errors.Join(peer.cold.verifyExpiredBlocks(t.Context()), replaced.cold.indexStoredBlocks(t.Context()))
+	})
+	require.NoError(t, peer.takeSnapshot().cold.verifyExpiredBlocks(t.Context()))
+	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
 }

@@ -73,6 +73,12 @@ func (s *Server) ForwardMethods(replicas []Replica, local ...string) {
 	}
 }
 
+// WrapForwarded replaces the handler of a method that ForwardMethods has given to the replicas. It may block.
+func (s *Server) WrapForwarded(name string, wrap func(forward Handler) Handler) {
+	method := s.methods[name]
+	method.handler = wrap(method.handler)
+}
+
 // GetReplicaLevel returns the best level among the replicas in reach. It is LevelFresh without ForwardMethods.
 func (s *Server) GetReplicaLevel() ServiceLevel {
 	if s.forwarder == nil {

@@ -1,17 +1,79 @@
 package walletapi
 
 import (
+	"bytes"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// LightMethods lists the reads that a gateway without a ledger answers itself, from the seals and the configuration.
+// lightMethods lists the reads that a gateway without a ledger answers itself, from the seals and the configuration.
 // They include those that stock clients pair with a send, so a send succeeds while no replica is in reach.
-var LightMethods = []string{
+var lightMethods = []string{
 	"eth_chainId", "eth_accounts", "net_version", "net_listening", "web3_clientVersion", "zanzibar_getGenesis",
 	"eth_blockNumber", "eth_gasPrice", "eth_maxPriorityFeePerGas", "eth_coinbase", "eth_syncing", "zanzibar_getStatus",
+}
+
+// withheldProofPollInterval is the pause before a replica is asked again for a proof that may be served.
+const withheldProofPollInterval = 100 * time.Millisecond
+
+// ForwardToReplicas makes server that of a light gateway. While backend is not preconfirming, no read shows a
+// preconfirmation, although the replica may reach the log.
+func ForwardToReplicas(server *jsonrpc.Server, backend chainview.Backend, replicas []jsonrpc.Replica) {
+	server.ForwardMethods(replicas, lightMethods...)
+	filter := preconfirmationFilter{backend}
+	server.WrapForwarded("zanzibar_getTransactionStatus", filter.wrapStatus)
+	server.WrapForwarded("zanzibar_getPreconfirmation", func(forward jsonrpc.Handler) jsonrpc.Handler {
+		return filter.wrapProof(forward, 0)
+	})
+	server.WrapForwarded("zanzibar_getPaymentProof", func(forward jsonrpc.Handler) jsonrpc.Handler {
+		return filter.wrapProof(forward, backend.Genesis().Scale(maxPaymentProofWait))
+	})
+}
+
+// preconfirmationFilter weakens a replica's results to those of a gateway with the freshness of backend.
+type preconfirmationFilter struct{ backend chainview.Backend }
+
+func (f preconfirmationFilter) wrapStatus(forward jsonrpc.Handler) jsonrpc.Handler {
+	return func(call *jsonrpc.Call) ([]byte, error) {
+		result, err := forward(call)
+		rest, isPreconfirmed := bytes.CutPrefix(result, []byte(`{"status":"`+chainview.StatusPreconfirmed+`"`))
+		if isPreconfirmed && !f.backend.GetFreshness().Preconfirming {
+			result = append([]byte(`{"status":"`+chainview.StatusAccepted+`"`), rest...)
+		}
+		return result, err
+	}
+}
+
+// wrapProof waits up to maxWait for the log or for the final block.
+func (f preconfirmationFilter) wrapProof(forward jsonrpc.Handler, maxWait time.Duration) jsonrpc.Handler {
+	return func(call *jsonrpc.Call) ([]byte, error) {
+		for {
+			result, err := forward(call)
+			if err != nil || !f.mustWithhold(result) {
+				return result, err
+			}
+			isOutOfTime := time.Since(call.ArrivalTime()) >= maxWait
+			if isOutOfTime || ctxtime.Sleep(call.Context(), withheldProofPollInterval) != nil {
+				return nil, convertReadError(errProofWithheld)
+			}
+		}
+	}
+}
+
+// mustWithhold reports whether proof is a preconfirmation that needs a fresh log, and the log is not fresh.
+func (f preconfirmationFilter) mustWithhold(proof []byte) bool {
+	if f.backend.GetFreshness().Preconfirming || !gjson.GetBytes(proof, "brokerAcks").Exists() {
+		return false
+	}
+	view, _ := f.backend.GetView()
+	blockNumber, err := hexutil.DecodeUint64(gjson.GetBytes(proof, "blockNumber").Str)
+	return err != nil || blockNumber > view.Final.Block
 }
 
 // finishOnReplica ends a send of a light gateway with a replica's answer, or with fallback if that takes nothing.

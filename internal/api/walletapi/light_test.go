@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,35 @@ func TestLightGatewayWeakensTheAnswerOfAReplica(t *testing.T) {
 	require.Equal(t, chainview.ErrNotConfirmed, overrideOutcome(preconfirmed, fallback, withoutLog))
 	require.Equal(t, fallback, overrideOutcome(refused, fallback, fresh))
 	require.Equal(t, chainview.ErrOutcomeUnknown, overrideOutcome(interrupted, fallback, fresh))
+}
+
+func TestLightGatewayWithoutTheLogShowsNoPreconfirmation(t *testing.T) {
+	branch := chainfixture.NewNetwork(1).NewBranch()
+	branch.Seal()
+	backend := chainfixture.NewBackend(branch)
+	filter := preconfirmationFilter{backend}
+	answerWith := func(result []byte) jsonrpc.Handler {
+		return func(*jsonrpc.Call) ([]byte, error) { return result, nil }
+	}
+	encodeStatus := func(status chainview.Status) []byte {
+		return appendStatus(nil, &chainview.PaymentRecord{Status: status}, 0)
+	}
+	readStatus := func(status chainview.Status) []byte {
+		result, err := filter.wrapStatus(answerWith(encodeStatus(status)))(nil)
+		require.NoError(t, err)
+		return result
+	}
+	encodeProof := func(blockNumber uint64) []byte {
+		return fmt.Appendf(nil, `{"blockNumber":"%#x","brokerAcks":[]}`, blockNumber)
+	}
+	require.Equal(t, encodeStatus(chainview.StatusPreconfirmed), readStatus(chainview.StatusPreconfirmed))
+	require.False(t, filter.mustWithhold(encodeProof(2)))
+
+	backend.SetFreshness(chainview.Freshness{Final: true})
+	require.Equal(t, encodeStatus(chainview.StatusAccepted), readStatus(chainview.StatusPreconfirmed))
+	require.Equal(t, encodeStatus(chainview.StatusFinal), readStatus(chainview.StatusFinal))
+	require.True(t, filter.mustWithhold(encodeProof(2)))
+	require.False(t, filter.mustWithhold(encodeProof(1)), "the block is final")
+	require.False(t, filter.mustWithhold([]byte(`{"blockNumber":"0x2"}`)), "a finality proof")
+	require.False(t, filter.mustWithhold([]byte("null")))
 }

@@ -77,7 +77,7 @@ func (b *backend) prepareServer() (serve func(net.Listener) error) {
 		}
 	}
 	if p.IsLightGateway() {
-		b.follower.forwardToReplicas(server)
+		b.follower.forwardToReplicas(server, b)
 	}
 	b.server.Store(server)
 	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.

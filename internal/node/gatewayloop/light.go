@@ -21,7 +21,7 @@ const (
 )
 
 // forwardToReplicas makes server, that of a light gateway, pass on the calls that need a ledger.
-func (f *Loop) forwardToReplicas(server *jsonrpc.Server) {
+func (f *Loop) forwardToReplicas(server *jsonrpc.Server, backend *backend) {
 	nodes := slices.SortedFunc(maps.Keys(f.Replicas), func(left, right wire.NodeID) int {
 		return int(left.Index) - int(right.Index)
 	})
@@ -36,7 +36,7 @@ func (f *Loop) forwardToReplicas(server *jsonrpc.Server) {
 			},
 		}
 	}
-	server.ForwardMethods(replicas, walletapi.LightMethods...)
+	walletapi.ForwardToReplicas(server, backend, replicas)
 }
 
 // divideConnections divides the connectionCount of the API between the public port and the connections from light

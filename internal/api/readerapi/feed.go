@@ -11,12 +11,9 @@ import (
 )
 
 const (
-	// Each subscriber gets a heartbeat every heartbeatShardCount*heartbeatStep. Shards spread the
-	// writes over that period. The subscriptions of a connection share a shard, and so a write.
-	heartbeatStep       = 25 * time.Millisecond
-	heartbeatShardCount = 12
-	// staleTimeout outlasts a takeover, which therefore closes no connection.
+	// staleTimeout outlasts a takeover, which therefore closes no connection. A longer heartbeat gap replaces it.
 	staleTimeout = 750 * time.Millisecond
+	staleMessage = "stale: this gateway has no fresh source; resume from your last cursor on another gateway"
 
 	// A flush costs one socket write per reader, so a sequence feed pauses after each for a time
 	// that grows with the number of readers, and merges the batches that arrive meanwhile.
@@ -48,8 +45,8 @@ type feed struct {
 		// published fires on each flush, and sealed on those that change the final or the sealed block.
 		published, sealed broadcast.Signal
 		members           members
-		// shards holds all subscribers, members or not.
-		shards          [heartbeatShardCount]map[*subscriber]struct{}
+		// heartbeats holds all subscribers, members or not.
+		heartbeats      heartbeatSchedule
 		subscriberCount int
 		// overflowed lists the members that missed an event. They leave before mu is released.
 		overflowed []*subscriber
@@ -61,9 +58,8 @@ type feed struct {
 	// more than a heartbeat.
 	unwritten            []*jsonrpc.Conn
 	eventConnectionCount int
-	nextShard            int
-	nextHeartbeatTime    time.Time
-	lastFreshTime        time.Time
+	// staleSince is zero while the source is fresh.
+	staleSince time.Time
 }
 
 func newFeed(service *Service, key stream) *feed {
@@ -73,9 +69,7 @@ func newFeed(service *Service, key stream) *feed {
 		f.encoding, cursorKind = protobufEncoding{}, formatSequenceJSON
 	}
 	f.cursors = newCursorCodec(service.backend.Genesis().ComputeHash(), string(cursorKind))
-	for index := range f.mu.shards {
-		f.mu.shards[index] = map[*subscriber]struct{}{}
-	}
+	f.mu.heartbeats = heartbeatSchedule{groups: map[time.Duration]*heartbeatGroup{}}
 	return f
 }
 
@@ -96,11 +90,11 @@ func (f *feed) add(reader *subscriber) {
 	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Inc()
 	f.lockForSubscriber()
 	defer f.mu.Unlock()
-	reader.shard = int(reader.subscription.Conn().ID() % heartbeatShardCount)
-	f.mu.shards[reader.shard][reader] = struct{}{}
+	f.mu.heartbeats.add(reader)
 	if f.mu.subscriberCount++; f.mu.subscriberCount == 1 {
 		f.mu.current, _ = f.service.observer.takeSnapshot()
 		f.mu.at = f.newWalk(f.mu.current, nil).getTailPosition()
+		f.mu.heartbeats.nextStepAt = time.Now()
 		select {
 		case f.activated <- struct{}{}:
 		default:
@@ -113,7 +107,7 @@ func (f *feed) remove(reader *subscriber) {
 	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Dec()
 	f.lockForSubscriber()
 	defer f.mu.Unlock()
-	delete(f.mu.shards[reader.shard], reader)
+	f.mu.heartbeats.remove(reader)
 	f.mu.members.remove(reader)
 	if f.mu.subscriberCount--; f.mu.subscriberCount == 0 {
 		f.mu.current = snapshot{}
@@ -177,7 +171,7 @@ func (f *feed) run(ctx context.Context) {
 func (f *feed) serve(ctx context.Context) {
 	ticker := time.NewTicker(heartbeatStep)
 	defer ticker.Stop()
-	f.nextHeartbeatTime, f.lastFreshTime = time.Now(), time.Now()
+	f.staleSince = time.Time{}
 	for {
 		changed, pause := f.flush()
 		f.writeQueued()
@@ -212,7 +206,9 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 	}
 	f.demoteOverflowedLocked()
 	f.eventConnectionCount = len(f.unwritten)
-	f.sendHeartbeatsLocked(time.Now())
+	now := time.Now()
+	f.disconnectIfStaleLocked(now)
+	f.sendHeartbeatsLocked(now)
 	f.demoteOverflowedLocked()
 	f.mu.published.Notify()
 	if f.mu.current.Final != previous.Final || f.mu.current.Sealed() != previous.Sealed() {
@@ -312,38 +308,52 @@ func (f *feed) demoteOverflowedLocked() {
 	f.mu.overflowed = nil
 }
 
-// sendHeartbeatsLocked serves the shards that are due, or disconnects all subscribers of a stale gateway.
+// disconnectIfStaleLocked ends the connections whose subscribers have waited long enough for a fresh source.
 // Heartbeats go on until then, so an open connection is never silent.
-func (f *feed) sendHeartbeatsLocked(now time.Time) {
+//
+// The wait starts when the feed first finds the source stale. The time for which this process was paused does not
+// count: its source is fresh again one round trip later.
+func (f *feed) disconnectIfStaleLocked(now time.Time) {
 	if f.mu.current.freshness.Provisional {
-		f.lastFreshTime = now
-	} else if now.Sub(f.lastFreshTime) > max(staleTimeout, f.service.backend.Genesis().Scale(staleTimeout)) {
-		f.lastFreshTime = now
-		f.disconnectAllLocked(reasonStale, "stale: this gateway has no fresh source; resume from your last cursor on another gateway")
+		f.staleSince = time.Time{}
 		return
 	}
-	if now.Before(f.nextHeartbeatTime) {
+	if f.staleSince.IsZero() {
+		f.staleSince = now
+	}
+	minTimeout := max(staleTimeout, f.service.backend.Genesis().Scale(staleTimeout))
+	for _, group := range f.mu.heartbeats.groups {
+		if min(now.Sub(f.staleSince), now.Sub(group.disconnectedAt)) <= max(minTimeout, group.gap) {
+			continue
+		}
+		group.disconnectedAt = now
+		for reader := range group.iterateSubscribers() {
+			reader.disconnect(reasonStale, staleMessage)
+		}
+	}
+}
+
+func (f *feed) sendHeartbeatsLocked(now time.Time) {
+	due := f.mu.heartbeats.takeDueShards(now)
+	if len(due) == 0 {
 		return
 	}
-	dueCount := int(now.Sub(f.nextHeartbeatTime)/heartbeatStep) + 1
-	f.nextHeartbeatTime = f.nextHeartbeatTime.Add(time.Duration(dueCount) * heartbeatStep)
 	plain := f.encoding.encodeHeartbeat(f.mu.current, "")
 	withCheckpoint := f.encoding.encodeHeartbeat(f.mu.current, f.cursors.formatCursor(f.mu.at))
-	for range min(dueCount, heartbeatShardCount) {
-		for reader := range f.mu.shards[f.nextShard] {
+	for _, shard := range due {
+		for reader := range shard {
 			if reader.isMember() {
 				f.deliverLocked(reader, withCheckpoint, f.mu.at)
 			} else if !reader.hasFullQueue() {
 				f.queueLocked(reader, plain)
 			}
 		}
-		f.nextShard = (f.nextShard + 1) % heartbeatShardCount
 	}
 }
 
 func (f *feed) disconnectAllLocked(reason, message string) {
-	for _, shard := range f.mu.shards {
-		for reader := range shard {
+	for _, group := range f.mu.heartbeats.groups {
+		for reader := range group.iterateSubscribers() {
 			reader.disconnect(reason, message)
 		}
 	}

@@ -2,6 +2,7 @@ package readerapi
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/tidwall/gjson"
@@ -37,6 +38,8 @@ type request struct {
 	cursor    *string
 	fromBlock *uint64
 	addresses addressSet
+	// heartbeatGap is the longest time between two heartbeats.
+	heartbeatGap time.Duration
 }
 
 func (r *request) isFromTail() bool { return r.cursor == nil && r.fromBlock == nil }
@@ -81,16 +84,27 @@ func parseOptions(name, optionsJSON string, limits Limits) (*request, error) {
 		Cursor    *string                `json:"cursor"`
 		Encoding  string                 `json:"encoding"`
 		Addresses []chain.CheckedAddress `json:"addresses"`
+
+		HeartbeatMilliseconds *math.HexOrDecimal64 `json:"heartbeatMilliseconds"`
 	}
 	if optionsJSON != "" {
-		if err := jsonrpc.ValidateOptions("options", gjson.Parse(optionsJSON), "fromBlock", "cursor", "encoding", "addresses"); err != nil {
+		err := jsonrpc.ValidateOptions("options", gjson.Parse(optionsJSON),
+			"fromBlock", "cursor", "encoding", "addresses", "heartbeatMilliseconds")
+		if err != nil {
 			return nil, err
 		}
 		if err := json.Unmarshal([]byte(optionsJSON), &options); err != nil {
 			return nil, newParamsError("invalid subscription options: %.200v", err)
 		}
 	}
-	parsed := &request{cursor: options.Cursor, fromBlock: (*uint64)(options.FromBlock)}
+	parsed := &request{cursor: options.Cursor, fromBlock: (*uint64)(options.FromBlock), heartbeatGap: minHeartbeatGap}
+	if gap := (*uint64)(options.HeartbeatMilliseconds); gap != nil {
+		minGap, maxGap := uint64(minHeartbeatGap.Milliseconds()), uint64(maxHeartbeatGap.Milliseconds())
+		if *gap < minGap || *gap > maxGap {
+			return nil, newParamsError("heartbeatMilliseconds is %d, expected %d to %d", *gap, minGap, maxGap)
+		}
+		parsed.heartbeatGap = time.Duration(*gap) * time.Millisecond
+	}
 	if parsed.cursor != nil && parsed.fromBlock != nil {
 		return nil, newParamsError("give either cursor or fromBlock, not both")
 	}

@@ -111,7 +111,7 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	id, err := call.Subscribe("zanzibar_subscription", func(subscription *jsonrpc.Subscription) {
-		reader := newSubscriber(feed, subscription, request.addresses, start, anchor)
+		reader := newSubscriber(feed, subscription, request, start, anchor)
 		if request.isFromTail() {
 			// The first checkpoint lets a reader resume before it has seen any event.
 			current, _ := s.observer.takeSnapshot()

@@ -17,6 +17,8 @@ type subscriber struct {
 	subscription *jsonrpc.Subscription
 	// addresses is nil in a sequence subscription.
 	addresses addressSet
+	// heartbeatGap is the key of its heartbeatGroup.
+	heartbeatGap time.Duration
 
 	// at is a position from which the stream continues with no gap or repeat. The feed owns it while
 	// the subscriber is a member, and the goroutine of catchUp otherwise.
@@ -30,7 +32,6 @@ type subscriber struct {
 	cachedEventEnd position
 
 	// The feed's mutex guards these.
-	shard        int
 	memberIndex  int
 	isOverflowed bool
 	// unindexed lists the addresses for which members.byAddress lacks the subscriber.
@@ -40,9 +41,14 @@ type subscriber struct {
 	roundBytes  int
 }
 
-func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position, anchor anchorState) *subscriber {
-	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, anchor: anchor, memberIndex: notMember}
-	reader.unindexed = slices.Collect(maps.Keys(addresses))
+func newSubscriber(
+	feed *feed, subscription *jsonrpc.Subscription, request *request, start position, anchor anchorState,
+) *subscriber {
+	reader := &subscriber{
+		feed: feed, subscription: subscription, addresses: request.addresses, at: start, anchor: anchor,
+		heartbeatGap: roundHeartbeatGap(request.heartbeatGap), memberIndex: notMember,
+	}
+	reader.unindexed = slices.Collect(maps.Keys(request.addresses))
 	if feed.stream.format == formatSequenceProtobuf {
 		// Concatenated protobuf messages merge, so the subscription field completes a shared payload.
 		subscription.UseBinaryMessages(mustMarshal(&readerpb.Event{Subscription: subscription.ID()}))

@@ -1,0 +1,96 @@
+package readerapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+func (g *testGateway) subscribeWithGap(t *testing.T, gap time.Duration) *testReader {
+	start := options{"addresses": getAddresses(1), "heartbeatMilliseconds": gap.Milliseconds()}
+	reader := g.subscribe(t, "/", "payments", start)
+	reader.expectHeartbeats(1)
+	return reader
+}
+
+func TestEachSubscriberIsDueOncePerPeriod(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, network.NewBranch(), Limits{})
+	for _, gap := range []time.Duration{minHeartbeatGap, 1001 * time.Millisecond, 15 * time.Second, maxHeartbeatGap} {
+		for range 3 {
+			gateway.subscribeWithGap(t, gap)
+		}
+	}
+	feed, now := gateway.service.feeds[stream{format: formatPayments}], time.Now()
+	require.Eventually(t, func() bool {
+		feed.mu.Lock()
+		defer feed.mu.Unlock()
+		return feed.mu.subscriberCount == 12
+	}, testTimeout, time.Millisecond)
+	feed.mu.Lock()
+	defer feed.mu.Unlock()
+	schedule := heartbeatSchedule{groups: feed.mu.heartbeats.groups, nextStepAt: now}
+	dueTimes := map[*subscriber][]time.Time{}
+	for end := now.Add(3 * maxHeartbeatGap); now.Before(end); now = now.Add(heartbeatStep) {
+		for _, shard := range schedule.takeDueShards(now) {
+			for reader := range shard {
+				dueTimes[reader] = append(dueTimes[reader], now)
+			}
+		}
+	}
+	require.Len(t, dueTimes, 12)
+	for reader, times := range dueTimes {
+		require.GreaterOrEqual(t, len(times), 3)
+		for index := range times[1:] {
+			require.Equal(t, reader.heartbeatGap-heartbeatMargin, times[index+1].Sub(times[index]))
+		}
+	}
+	dueCount := 0
+	for _, shard := range schedule.takeDueShards(now.Add(time.Hour)) {
+		for range shard {
+			dueCount++
+		}
+	}
+	require.Equal(t, 12, dueCount, "a pause of an hour gives each subscriber one heartbeat")
+}
+
+func TestLongHeartbeatGapOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	branch := network.NewBranch()
+	gateway := startGateway(t, branch, Limits{})
+	phone, till := gateway.subscribeWithGap(t, maxHeartbeatGap), gateway.subscribeWithGap(t, minHeartbeatGap)
+	tablet := gateway.subscribeWithGap(t, 2*time.Second)
+	freshness, staleAt := gateway.GetFreshness(), time.Now()
+	gateway.SetFreshness(chainview.Freshness{})
+	require.Contains(t, till.readCloseReason(), "no fresh source")
+	require.Contains(t, tablet.readCloseReason(), "no fresh source")
+	require.Greater(t, time.Since(staleAt), 2*time.Second)
+	gateway.SetFreshness(freshness)
+	addBatch(branch, 1, 1)
+	gateway.publishAll(branch)
+	phone.expect("payment 1/0 preconfirmed")
+}
+
+func TestPauseOfTheGatewayDisconnectsNobody(t *testing.T) {
+	t.Parallel()
+	branch := network.NewBranch()
+	gateway := startGateway(t, branch, Limits{})
+	reader := gateway.subscribeWithGap(t, minHeartbeatGap)
+	reader.expectHeartbeats(1)
+	feed, freshness := gateway.service.feeds[stream{format: formatPayments}], gateway.GetFreshness()
+	// The feed does not run for longer than staleTimeout, and then finds that its source has expired.
+	feed.mu.Lock()
+	time.Sleep(staleTimeout + heartbeatMargin)
+	gateway.SetFreshness(chainview.Freshness{})
+	feed.mu.Unlock()
+	for isPreconfirming := true; isPreconfirming; {
+		isPreconfirming = reader.expectHeartbeats(1).Preconfirming
+	}
+	gateway.SetFreshness(freshness)
+	addBatch(branch, 1, 1)
+	gateway.publishAll(branch)
+	reader.expect("payment 1/0 preconfirmed")
+}

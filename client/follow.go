@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,8 +17,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// maxEventBytes holds the largest batch event.
-const maxEventBytes = 2 * chain.MaxRecordByteLimit
+const (
+	// maxEventBytes holds the largest batch event.
+	maxEventBytes = 2 * chain.MaxRecordByteLimit
+	// defaultHeartbeatGap does not scale with the block interval.
+	defaultHeartbeatGap    = 500 * time.Millisecond
+	reconnectSpreadDivisor = 3
+)
 
 // FollowOptions says where a stream starts. With neither Cursor nor FromBlock, it starts at the tail.
 type FollowOptions struct {
@@ -27,6 +33,20 @@ type FollowOptions struct {
 	FromBlock uint64
 	// Provisional also follows the blocks of a solo producer, which a void may withdraw.
 	Provisional bool
+	// HeartbeatGap is the longest time between two heartbeats, from 500 ms, the default, to 30 s. A long one suits many
+	// idle followers, such as phones. It delays no event, but a follower then leaves a frozen gateway only after about
+	// twice that time, and waits for up to a third of it before it reconnects.
+	HeartbeatGap time.Duration
+}
+
+// getGapExtension returns the time by which HeartbeatGap exceeds the default.
+func (o *FollowOptions) getGapExtension() time.Duration {
+	return max(0, o.HeartbeatGap-defaultHeartbeatGap)
+}
+
+// computeReconnectDelay spreads the followers that one gateway has disconnected together.
+func (o *FollowOptions) computeReconnectDelay(failureCount int) time.Duration {
+	return computeRetryDelay(failureCount) + rand.N(o.getGapExtension()/reconnectSpreadDivisor+1)
 }
 
 // FollowSequence yields every batch, seal and void of the chain in order, and heartbeats.
@@ -81,7 +101,8 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 	gatewaysWithoutMethod := map[*gateway]bool{}
 	for ; ; f.failureCount++ {
 		current, failOver := f.client.selectGateway()
-		err := f.readConnection(ctx, current, newProgressWatch(genesis.Interval()), yield)
+		watch := newProgressWatch(genesis.Interval(), f.options.getGapExtension())
+		err := f.readConnection(ctx, current, watch, yield)
 		if getCode(err) == codeMethodNotFound {
 			gatewaysWithoutMethod[current] = true
 		} else if err == nil || isDefinite(err) {
@@ -96,7 +117,8 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if failOver(err); ctxtime.Sleep(ctx, computeRetryDelay(f.failureCount)) != nil {
+		failOver(err)
+		if ctxtime.Sleep(ctx, f.options.computeReconnectDelay(f.failureCount)) != nil {
 			return describeCancellation(ctx, err)
 		}
 	}
@@ -161,6 +183,9 @@ func (f *follower) subscribe(ctx context.Context, socket *webSocket) error {
 		params["cursor"] = f.options.Cursor
 	} else if f.options.FromBlock != 0 {
 		params["fromBlock"] = hexutil.Uint64(f.options.FromBlock)
+	}
+	if f.options.HeartbeatGap != 0 {
+		params["heartbeatMilliseconds"] = f.options.HeartbeatGap.Milliseconds()
 	}
 	request := map[string]any{"jsonrpc": "2.0", "id": 1, "method": "zanzibar_subscribe", "params": []any{f.name, params}}
 	if err := socket.writeJSON(ctx, request); err != nil {

@@ -190,3 +190,11 @@ func TestFollowerOutlastsAnOutageOfItsGatewayBesideAProducer(t *testing.T) {
 		require.ErrorAs(t, err, new(*client.Error))
 	}
 }
+
+func TestFollowerSendsItsHeartbeatGap(t *testing.T) {
+	gatewayURL, _ := startReaderGateway(t, network.NewBranch())
+	options := client.FollowOptions{HeartbeatGap: time.Minute}
+	for _, err := range newClient(t, gatewayURL).FollowSequence(newContext(t), options) {
+		require.ErrorContains(t, err, "heartbeatMilliseconds is 60000")
+	}
+}

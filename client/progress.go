@@ -16,8 +16,8 @@ const (
 	// blockCreditPercent is the time that one block accounts for, in percent of the interval. The
 	// excess lets a gateway make up for a late block.
 	blockCreditPercent = 110
-	// minLagTimeout is three of the longest gaps between heartbeats, which do not scale with the block interval.
-	minLagTimeout    = 1500 * time.Millisecond
+	// minLagTimeout is three of the default gaps between heartbeats.
+	minLagTimeout    = 3 * defaultHeartbeatGap
 	pollsPerInterval = 20
 )
 
@@ -32,12 +32,16 @@ func getLagTimeout(interval time.Duration) time.Duration {
 type progressWatch struct {
 	breaker  breaker.Breaker
 	interval time.Duration
+	timeout  time.Duration
 	now      monotime.Time
 	height   uint64
 }
 
-func newProgressWatch(interval time.Duration) *progressWatch {
-	watch := &progressWatch{breaker: breaker.New(getLagTimeout(interval), 1), interval: interval, now: monotime.Origin}
+// newProgressWatch counts gapExtension twice: a heartbeat may take that much longer, and the gateway waits that much
+// longer for a fresh source.
+func newProgressWatch(interval, gapExtension time.Duration) *progressWatch {
+	timeout := getLagTimeout(interval) + 2*gapExtension
+	watch := &progressWatch{breaker: breaker.New(timeout, 1), interval: interval, timeout: timeout, now: monotime.Origin}
 	watch.breaker.Observe(watch.now, watch.now)
 	return watch
 }
@@ -48,7 +52,7 @@ func (w *progressWatch) observeHeight(height uint64) {
 	if height <= w.height {
 		return
 	}
-	blockCount := min(height-w.height, uint64(getLagTimeout(w.interval)/w.interval))
+	blockCount := min(height-w.height, uint64(w.timeout/w.interval))
 	dueTime := w.breaker.GetProgressTime() + time.Duration(blockCount)*w.interval*blockCreditPercent/100
 	w.breaker.Observe(w.now, min(w.now, dueTime))
 	w.height = height

@@ -22,7 +22,7 @@ func TestProgressWatch(t *testing.T) {
 		"half speed":  {func(elapsed time.Duration) time.Duration { return elapsed / (2 * time.Second) }, true},
 		"oscillating": {func(elapsed time.Duration) time.Duration { return elapsed / time.Second % 2 }, true},
 	} {
-		watch, isOpen := newProgressWatch(time.Second), false
+		watch, isOpen := newProgressWatch(time.Second, 0), false
 		for elapsed := heartbeatPeriod; elapsed < duration && !isOpen; elapsed += heartbeatPeriod {
 			watch.addWaitingTime(heartbeatPeriod)
 			isOpen = watch.getRemainingTime() < 0
@@ -56,10 +56,42 @@ func FuzzDecodeEvent(f *testing.F) {
 
 func TestProgressWatchAllowsForHeartbeatsThatAreRarerThanBlocks(t *testing.T) {
 	const interval, heartbeatPeriod = 100 * time.Millisecond, 500 * time.Millisecond
-	watch := newProgressWatch(interval)
+	watch := newProgressWatch(interval, 0)
 	for elapsed := heartbeatPeriod; elapsed < time.Minute; elapsed += heartbeatPeriod {
 		watch.addWaitingTime(heartbeatPeriod)
 		require.Positive(t, watch.getRemainingTime(), elapsed)
 		watch.observeHeight(uint64(elapsed / interval))
+	}
+}
+
+func TestLongHeartbeatGapOutlastsAPauseButNotAFrozenGateway(t *testing.T) {
+	const period = 14_800 * time.Millisecond
+	options := FollowOptions{HeartbeatGap: 15 * time.Second}
+	watch := newProgressWatch(time.Second, options.getGapExtension())
+	receiveHeartbeat := func(delay time.Duration, blockCount uint64) (isInTime bool) {
+		watch.addWaitingTime(delay)
+		isInTime = watch.getRemainingTime() > 0
+		watch.observeHeight(watch.height + blockCount)
+		return isInTime
+	}
+	for range 100 {
+		assert.True(t, receiveHeartbeat(period, 14))
+	}
+	assert.True(t, receiveHeartbeat(2*period, 29), "the gateway was paused")
+	assert.True(t, receiveHeartbeat(period, 0), "the producers were paused")
+	assert.True(t, receiveHeartbeat(period, 0))
+	assert.False(t, receiveHeartbeat(period, 0))
+}
+
+func TestReconnectsAreSpreadOverAThirdOfTheHeartbeatGap(t *testing.T) {
+	const followerCount, spread = 10_000, 5 * time.Second
+	phone, countsBySecond := FollowOptions{HeartbeatGap: 15 * time.Second}, map[time.Duration]int{}
+	for range followerCount {
+		assert.LessOrEqual(t, new(FollowOptions).computeReconnectDelay(0), minRetryDelay)
+		countsBySecond[phone.computeReconnectDelay(0).Truncate(time.Second)]++
+	}
+	for second, count := range countsBySecond {
+		assert.Less(t, second, spread)
+		assert.Less(t, count, followerCount/4)
 	}
 }

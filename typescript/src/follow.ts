@@ -14,8 +14,9 @@ const maxRetryDelayMilliseconds = 2000;
 /** Twice the longest gap between two blocks. */
 const maxLagIntervals = 3;
 /** It does not scale with the block interval. */
-const maxHeartbeatGapMilliseconds = 500;
-const minLagMilliseconds = 3 * maxHeartbeatGapMilliseconds;
+const defaultHeartbeatMilliseconds = 500;
+const minLagMilliseconds = 3 * defaultHeartbeatMilliseconds;
+const reconnectSpreadDivisor = 3;
 /** The waiting time that one block accounts for. The excess lets a gateway make up for a late block. */
 const blockCreditIntervals = 1.1;
 /** The time that a longer message takes depends on the link, and says nothing about the gateway's chain. */
@@ -36,6 +37,12 @@ export interface FollowOptions {
   cursor?: string | undefined;
   /** The first block. With neither cursor nor fromBlock, the stream starts at the tail. */
   fromBlock?: bigint | undefined;
+  /**
+   * The longest time between two heartbeats, from 500, the default, to 30,000. A long one suits many idle followers,
+   * such as phones. It delays no event, but a follower then leaves a frozen gateway only after about twice that time,
+   * and waits for up to a third of it before it reconnects.
+   */
+  heartbeatMilliseconds?: number | undefined;
   /** The token for a private chain. A function is called for each connection, and so renews it. */
   token?: string | TokenSource | undefined;
   /** Ends the stream, which then throws the signal's reason. */
@@ -51,6 +58,11 @@ export class SubscriptionError extends Error {
   constructor(readonly code: number, message: string) {
     super(`${message} (code ${code})`);
   }
+}
+
+/** Returns the time by which heartbeatMilliseconds exceeds the default. */
+function getGapExtension({ heartbeatMilliseconds = 0 }: FollowOptions): number {
+  return Math.max(0, heartbeatMilliseconds - defaultHeartbeatMilliseconds);
 }
 
 const decodeInterval = createObjectDecoder({ blockIntervalMilliseconds: decodeInteger });
@@ -84,8 +96,12 @@ async function* readConnection(url: string, options: FollowOptions, startCursor:
   const connection = new Connection(url, options.signal);
   try {
     const intervalMilliseconds = decodeInterval(await callMethod(connection, "zanzibar_getGenesis", []), "genesis").blockIntervalMilliseconds;
-    await callMethod(connection, "zanzibar_subscribe", ["payments", { addresses: options.addresses, ...start }]);
-    const maxAllowanceMilliseconds = Math.max(maxLagIntervals * intervalMilliseconds, minLagMilliseconds);
+    const { addresses, heartbeatMilliseconds } = options;
+    await callMethod(connection, "zanzibar_subscribe", ["payments", { addresses, heartbeatMilliseconds, ...start }]);
+    const gapExtension = getGapExtension(options);
+    // A heartbeat may take that much longer, and the gateway waits that much longer for a fresh source.
+    const maxAllowanceMilliseconds =
+      Math.max(maxLagIntervals * intervalMilliseconds, minLagMilliseconds) + 2 * gapExtension;
     let allowanceMilliseconds = maxAllowanceMilliseconds;
     let height = 0n;
     let cursor = startCursor;
@@ -95,7 +111,7 @@ async function* readConnection(url: string, options: FollowOptions, startCursor:
       const waitMilliseconds = performance.now() - waitStart;
       const isLarge = message !== undefined && message.length > largeMessageLength;
       if (!isLarge) allowanceMilliseconds -= waitMilliseconds;
-      if (message === undefined && waitMilliseconds > maxHeartbeatGapMilliseconds) {
+      if (message === undefined && waitMilliseconds > defaultHeartbeatMilliseconds + gapExtension) {
         transfer.milliseconds = Math.min(2 * transfer.milliseconds + maxAllowanceMilliseconds, maxTransferMilliseconds);
       }
       if (message === undefined || allowanceMilliseconds <= 0) throw new Error(`the gateway's chain is not advancing: it is at height ${height}`);
@@ -130,8 +146,13 @@ function checkOptions({ urls, addresses, fromBlock }: FollowOptions): void {
   addresses.forEach((address, index) => isAddress(address) || failDecoding(address, `addresses[${index}]`, "an address, in lower case or with a valid checksum"));
 }
 
-/** Waits for a random time whose bound doubles with failureCount, or until signal aborts. */
-async function waitBeforeRetry(failureCount: number, signal: AbortSignal | undefined): Promise<void> {
+/**
+ * Waits for a random time whose bound doubles with failureCount, or until options.signal aborts. A long heartbeat gap
+ * adds to it, which spreads the followers that one gateway has disconnected together.
+ */
+async function waitBeforeRetry(failureCount: number, options: FollowOptions): Promise<void> {
+  const { signal } = options;
+  const spreadMilliseconds = (Math.random() * getGapExtension(options)) / reconnectSpreadDivisor;
   const boundMilliseconds = Math.min(minRetryDelayMilliseconds * 2 ** failureCount, maxRetryDelayMilliseconds);
   await new Promise<void>((resolve) => {
     const finish = (): void => {
@@ -139,7 +160,7 @@ async function waitBeforeRetry(failureCount: number, signal: AbortSignal | undef
       signal?.removeEventListener("abort", finish);
       resolve();
     };
-    const timer = setTimeout(finish, (boundMilliseconds * (1 + Math.random())) / 2);
+    const timer = setTimeout(finish, (boundMilliseconds * (1 + Math.random())) / 2 + spreadMilliseconds);
     signal?.addEventListener("abort", finish);
   });
 }
@@ -191,7 +212,7 @@ export async function* followPayments(options: FollowOptions): AsyncGenerator<Pa
       }
       options.onFailover?.(options.urls[urlIndex % urls.length] as string, error);
       urlIndex++;
-      await waitBeforeRetry(failureCount++, options.signal);
+      await waitBeforeRetry(failureCount++, options);
     }
   }
 }

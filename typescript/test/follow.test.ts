@@ -17,7 +17,7 @@ const addresses = [zeroAddress];
 
 interface Subscription {
   socket: WebSocket;
-  start: { cursor?: string; fromBlock?: string };
+  start: { cursor?: string; fromBlock?: string; heartbeatMilliseconds?: number };
   sendEvent(event: object): void;
 }
 
@@ -83,6 +83,31 @@ test("the stream resumes by cursor after each kind of failure", async (context) 
   ];
   await checkPayments({ urls, fromBlock: 1n, onFailover: (_, reason) => failures.push(String(reason)) }, 7);
   assert.match(failures.join("\n"), /^.*1013 stale\n.*-32005.*\n.*-32601.*\n.*not advancing.*\n.*event\.hash is missing.*$/);
+});
+
+test("a long heartbeat gap is sent, and its silence is no failure", async (context) => {
+  const url = await startGateway(context, (subscription) => {
+    assert.equal(subscription.start.heartbeatMilliseconds, 2000);
+    setTimeout(() => sendPayments(subscription, 0), 1800);
+  }, 100);
+  const onFailover = (_: string, reason: unknown): never => assert.fail(String(reason));
+  await checkPayments({ urls: [url], heartbeatMilliseconds: 2000, onFailover }, 0);
+});
+
+test("followers with a long heartbeat gap do not reconnect together", async (context) => {
+  const followerCount = 40;
+  const reconnectTimes: number[] = [];
+  const url = await startGateway(context, (subscription) => {
+    if (subscription.start.cursor === undefined) {
+      sendPayments(subscription, 0);
+      return subscription.socket.close(1013, "stale");
+    }
+    reconnectTimes.push(performance.now());
+    sendPayments(subscription, 1);
+  });
+  const follow = async (): Promise<void> => checkPayments({ urls: [url], heartbeatMilliseconds: 6500 }, 1);
+  await Promise.all(Array.from({ length: followerCount }, follow));
+  assert.ok(Math.max(...reconnectTimes) - Math.min(...reconnectTimes) > 1000);
 });
 
 test("a slow consumer holds a bounded queue and loses nothing", async (context) => {

@@ -34,13 +34,14 @@ type Conn struct {
 	tcp    *socket.Conn
 	ctx    context.Context
 	cancel context.CancelFunc
-	// wakeWriter passes the right to write to the writer goroutine.
-	wakeWriter  chan struct{}
+	// writerDone ends when the close frame has been written or dropped.
+	writerDone  sync.WaitGroup
 	queuedBytes atomic.Int64
-	// The goroutine that has the right to write owns these: the frames that it writes, and whether
-	// tcp has kept bytes that the socket did not accept.
+	// The goroutine that has the right to write owns these: the frames that it writes, whether
+	// tcp has kept bytes that the socket did not accept, and whether runWriter has failed to write.
 	writing        []frame
 	hasBacklog     bool
+	hasWriteFailed bool
 	tokenWatchOnce sync.Once
 
 	mu struct {
@@ -55,13 +56,20 @@ type Conn struct {
 		// progress is notified after a write.
 		progress      broadcast.Signal
 		subscriptions map[string]*Subscription
+		// writtenAt is the end of the last write. pingTimer runs until isClosed is set.
+		writtenAt time.Time
+		pingTimer *time.Timer
 	}
 }
 
 func newConn(owner *session, hijacked net.Conn, tcp *socket.Conn) *Conn {
-	conn := &Conn{server: owner.server, session: owner, socket: hijacked, tcp: tcp, wakeWriter: make(chan struct{}, 1)}
+	conn := &Conn{server: owner.server, session: owner, socket: hijacked, tcp: tcp}
 	conn.ctx, conn.cancel = context.WithCancel(context.Background())
+	conn.writerDone.Add(1)
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
 	conn.mu.subscriptions = map[string]*Subscription{}
+	conn.mu.pingTimer = time.AfterFunc(conn.getPingInterval(), conn.pingIfSilent)
 	return conn
 }
 
@@ -112,6 +120,7 @@ func (c *Conn) closeWithStatus(status ws.StatusCode, reason string) {
 		return
 	}
 	c.mu.isClosed = true
+	c.mu.pingTimer.Stop()
 	c.cancel()
 	c.session.release(c.server.subscriptions, len(c.mu.subscriptions))
 	c.mu.subscriptions = nil
@@ -149,7 +158,7 @@ func (c *Conn) enqueuePong(payload []byte) {
 	}
 }
 
-// enqueue queues a ping, or the answer to a message.
+// enqueue queues the answer to a message.
 func (c *Conn) enqueue(frame frame, mode flushMode) {
 	c.session.charge(c.server.responseBytes, frame.chargedBytes)
 	c.mu.Lock()

@@ -54,17 +54,22 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 	})
 }
 
-// completeHandshake answers the handshake, serves the WebSocket and closes socket.
+// completeHandshake answers the handshake, and starts to serve the WebSocket. socket is closed when that ends.
 func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshake, received []byte) {
-	defer func() { _ = socket.Close() }()
-	var upgrader ws.Upgrader
 	refusal := s.server.clients.addWebSocket(client)
-	defer s.server.clients.removeWebSocket(client)
 	if refusal == nil {
 		refusal = s.acquire(s.server.webSockets, 1)
 	}
-	if refusal == nil {
-		defer s.release(s.server.webSockets, 1)
+	isAdmitted := refusal == nil
+	release := func() {
+		if isAdmitted {
+			s.release(s.server.webSockets, 1)
+		}
+		s.server.clients.removeWebSocket(client)
+		_ = socket.Close()
+	}
+	var upgrader ws.Upgrader
+	if isAdmitted {
 		connlimit.SetIdle(socket, false)
 	} else {
 		upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
@@ -78,9 +83,11 @@ func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshak
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(handshake), socket})
-	if err == nil {
-		_ = socket.SetWriteDeadline(time.Time{})
-		s.conn = newConn(s, socket, s.tcp)
-		s.serveWebSocket(socket, received)
+	if err != nil {
+		release()
+		return
 	}
+	_ = socket.SetWriteDeadline(time.Time{})
+	s.conn = newConn(s, socket, s.tcp)
+	s.serveWebSocket(socket, received, release)
 }

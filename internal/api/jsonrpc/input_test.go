@@ -82,7 +82,9 @@ func newFrameServer(frames string) func(*Server, *socket.Conn) {
 	return func(server *Server, tcp *socket.Conn) {
 		owner := &session{server: server, tcp: tcp, pacer: readPacer{turns: server.readTurns}, rates: server.clients.getRates(netip.IPv6Loopback())}
 		owner.conn = newConn(owner, tcp.Conn, nil)
-		owner.serveWebSocket(presetInput{tcp.Conn, strings.NewReader(frames)}, nil)
+		released := make(chan struct{})
+		owner.serveWebSocket(presetInput{tcp.Conn, strings.NewReader(frames)}, nil, func() { close(released) })
+		<-released
 	}
 }
 

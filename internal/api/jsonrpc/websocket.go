@@ -16,12 +16,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
-const (
-	// readBufferBytes must not exceed largeMessageBytes, because a buffered message takes nothing from that budget.
-	readBufferBytes = largeMessageBytes
-	// closeTimeout bounds the sending of the last frames and the wait for the client's close frame.
-	closeTimeout = time.Second
-)
+// closeTimeout bounds the sending of the last frames and the wait for the client's close frame.
+const closeTimeout = time.Second
 
 var errClosedByClient = errors.New("the client closed the connection")
 
@@ -34,58 +30,25 @@ func getTCPConn(connection net.Conn) *socket.Conn {
 	return tcp
 }
 
-// serveWebSocket returns when nothing uses socket any more. received holds the bytes that were read with the handshake.
-func (s *session) serveWebSocket(socket net.Conn, received []byte) {
+// serveWebSocket may return before the connection has ended, and calls release when nothing uses socket any more.
+// received holds the bytes that were read with the handshake.
+func (s *session) serveWebSocket(socket net.Conn, received []byte, release func()) {
 	ctx, cancelCalls := context.WithCancel(s.conn.ctx)
 	s.ctx = ctx
-	defer context.AfterFunc(s.server.callContext, cancelCalls)()
-	defer context.AfterFunc(s.server.drained, func() { s.conn.closeWithStatus(ws.StatusGoingAway, errShuttingDown.Message) })()
-	writerDone := make(chan struct{})
-	go func() {
-		defer close(writerDone)
-		s.conn.runWriter()
-	}()
-	defer func() { <-writerDone }()
-	defer s.containPanic(s.conn.closeAfterPanic)
-	err := s.readFrames(socket, received)
-	s.prepareToBlock()
-	if errors.Is(err, errClosedByClient) {
-		s.conn.closeWithStatus(ws.StatusNormalClosure, "")
-	} else {
-		s.conn.closeWithStatus(ws.StatusProtocolError, err.Error())
-	}
+	stopCancelling := context.AfterFunc(s.server.callContext, cancelCalls)
+	stopClosing := context.AfterFunc(s.server.drained, func() {
+		s.conn.closeWithStatus(ws.StatusGoingAway, errShuttingDown.Message)
+	})
+	source := &frameSource{session: s, socket: socket, received: received, release: func() {
+		stopClosing()
+		stopCancelling()
+		release()
+	}}
+	source.serveBurst()
 }
 
-// frameSource reads the socket. Before it may block, it submits the payments that are already parsed.
-type frameSource struct {
-	session *session
-	socket  net.Conn
-	// received precedes the bytes of socket.
-	received []byte
-	// messageDeadline is set while a message is being read.
-	messageDeadline time.Time
-	socketDeadline  time.Time
-}
-
-func (f *frameSource) Read(buffer []byte) (int, error) {
-	if len(f.received) > 0 {
-		byteCount := copy(buffer, f.received)
-		f.received, f.session.readAt = f.received[byteCount:], time.Now()
-		return byteCount, nil
-	}
-	f.session.prepareToBlock()
-	if !f.socketDeadline.Equal(f.messageDeadline) {
-		f.socketDeadline = f.messageDeadline
-		f.session.conn.setReadDeadline(f.socketDeadline)
-	}
-	byteCount, err := f.socket.Read(buffer)
-	f.session.readAt = time.Now()
-	return byteCount, err
-}
-
-func (s *session) readFrames(socket net.Conn, received []byte) error {
-	source := &frameSource{session: s, socket: socket, received: received}
-	buffered := bufio.NewReaderSize(source, readBufferBytes)
+// readFrames returns nil between two messages, if buffered is empty and the connection is not busy.
+func (s *session) readFrames(source *frameSource, buffered *bufio.Reader) error {
 	reader := &wsutil.Reader{Source: buffered, State: ws.StateServerSide, OnIntermediate: s.handleControlFrame}
 	for {
 		maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
@@ -97,6 +60,9 @@ func (s *session) readFrames(socket net.Conn, received []byte) error {
 			_ = s.conn.WaitForDrain(s.conn.ctx, maxQueueBytes) // A closed connection is handled below.
 		}
 		source.messageDeadline = time.Time{}
+		if source.shouldRelease(buffered) {
+			return nil
+		}
 		_, err := buffered.Peek(1)
 		if err == nil && !s.receiveBufferedMessage(buffered) {
 			err = s.receiveFrame(source, reader)

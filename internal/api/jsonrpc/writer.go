@@ -20,7 +20,7 @@ const (
 type flushMode uint8
 
 const (
-	// flushByWriter wakes the connection's writer goroutine.
+	// flushByWriter starts the connection's writer goroutine, unless that is running.
 	flushByWriter flushMode = iota
 	// flushByCaller leaves the frame for the caller's next Flush.
 	flushByCaller
@@ -47,7 +47,7 @@ func (c *Conn) Flush() {
 		c.Close(err.Error())
 	}
 	if !isWritten || c.finishWrite() {
-		c.wakeWriter <- struct{}{}
+		go c.runWriter()
 	}
 }
 
@@ -63,38 +63,49 @@ func (c *Conn) takeQueueLocked() {
 func (c *Conn) startWriterLocked() {
 	if !c.mu.isWriting {
 		c.mu.isWriting = true
-		c.wakeWriter <- struct{}{}
+		go c.runWriter()
 	}
 }
 
-// runWriter writes the queue until it has passed the close frame. After a failed write it discards frames.
-// It also sends the pings, which keep a proxy from closing a connection that carries nothing else.
+// runWriter has the right to write until the queue is empty, or it has passed the close frame. After a failed write
+// it discards frames.
 func (c *Conn) runWriter() {
-	pings := time.NewTicker(min(maxPingInterval, c.server.getTimeout()/2))
-	defer pings.Stop()
-	var err error
-	for {
-		select {
-		case <-pings.C:
-			c.enqueue(newFrame(ws.OpPing, nil), flushByWriter)
-			continue
-		case <-c.wakeWriter:
+	for hasMore := true; hasMore; {
+		c.mu.Lock()
+		c.takeQueueLocked()
+		isClosed := c.mu.isClosed
+		c.mu.Unlock()
+		if !c.hasWriteFailed {
+			if err := c.writeWithTimeout(); err != nil {
+				c.hasWriteFailed = true
+				c.Close(err.Error())
+			}
 		}
-		for hasMore := true; hasMore; {
-			c.mu.Lock()
-			c.takeQueueLocked()
-			isClosed := c.mu.isClosed
-			c.mu.Unlock()
-			if err == nil {
-				if err = c.writeWithTimeout(); err != nil {
-					c.Close(err.Error())
-				}
-			}
-			if hasMore = c.finishWrite(); isClosed {
-				return
-			}
+		hasMore = c.finishWrite()
+		if isClosed {
+			c.writerDone.Done()
+			return
 		}
 	}
+}
+
+func (c *Conn) getPingInterval() time.Duration { return min(maxPingInterval, c.server.getTimeout()/2) }
+
+// pingIfSilent keeps a proxy from closing a connection that carries nothing else.
+func (c *Conn) pingIfSilent() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mu.isClosed {
+		return
+	}
+	delay := c.getPingInterval() - time.Since(c.mu.writtenAt)
+	if delay <= 0 {
+		delay = c.getPingInterval()
+		if !c.mu.isWriting {
+			c.enqueueLocked(newFrame(ws.OpPing, nil), flushByWriter)
+		}
+	}
+	c.mu.pingTimer.Reset(delay)
 }
 
 func (c *Conn) writeFrames(destination io.Writer) error {
@@ -157,6 +168,7 @@ func (c *Conn) finishWrite() (hasMore bool) {
 	defer c.mu.Unlock()
 	c.queuedBytes.Add(-int64(byteCount))
 	c.mu.progress.Notify()
+	c.mu.writtenAt = time.Now()
 	c.mu.isWriting = c.hasBacklog || len(c.mu.queue) > 0
 	return c.mu.isWriting
 }

@@ -2,8 +2,7 @@ package access
 
 import (
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
@@ -29,9 +28,9 @@ type Issuer struct {
 	audience string
 }
 
-// GenerateKey returns a new P-256 key for NewIssuer, in PEM format.
+// GenerateKey returns a new Ed25519 key for NewIssuer, in PEM format. Its tokens cost a node the least to verify.
 func GenerateKey() ([]byte, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
 	}

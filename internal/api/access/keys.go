@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/golang-jwt/jwt/v5"
+	voied25519 "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 const (
@@ -32,12 +33,24 @@ type verificationKey struct {
 	der    []byte
 	public crypto.PublicKey
 	method jwt.SigningMethod
+	// expanded is set for Ed25519. It halves the time of a check.
+	expanded *voied25519.ExpandedPublicKey
 	// removed ends when the key has left the verifier.
 	removed context.Context
 	remove  context.CancelCauseFunc
 }
 
 func (k *verificationKey) isEqual(other *verificationKey) bool { return bytes.Equal(k.der, other.der) }
+
+// standardRules accept the same signatures as crypto/ed25519.
+var standardRules = &voied25519.Options{Verify: voied25519.VerifyOptionsStdLib}
+
+func (k *verificationKey) hasSigned(text string, signature []byte) bool {
+	if k.expanded != nil {
+		return voied25519.VerifyExpandedWithOptions(k.expanded, []byte(text), signature, standardRules)
+	}
+	return k.method.Verify(text, signature, k.public) == nil
+}
 
 // parsePublicKeys returns the distinct keys of 1 to maxKeyCount PEM blocks. It refuses a damaged block, which
 // pem.Decode would skip.
@@ -73,6 +86,12 @@ func parsePublicKey(block *pem.Block) (*verificationKey, error) {
 		return nil, err
 	}
 	key := &verificationKey{der: block.Bytes, public: public, method: method}
+	if edwards, isEdwards := public.(ed25519.PublicKey); isEdwards {
+		key.expanded, err = voied25519.NewExpandedPublicKey(voied25519.PublicKey(edwards))
+		if err != nil {
+			return nil, err
+		}
+	}
 	key.removed, key.remove = context.WithCancelCause(context.Background())
 	return key, nil
 }

@@ -132,7 +132,7 @@ func (v *Verifier) verifySignature(token string) (*claims, *verificationKey, err
 		return nil, nil, errors.New("expected a JWT")
 	}
 	for _, key := range *v.keys.Load() {
-		if key.method.Verify(token[:dotIndex], signature, key.public) != nil {
+		if !key.hasSigned(token[:dotIndex], signature) {
 			continue
 		}
 		parsed := new(claims)

@@ -134,18 +134,24 @@ func TestEachKeyHasOneAlgorithm(t *testing.T) {
 	require.NoError(t, err)
 	_, edwardsKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	issuer, rsaPEM := newTestIssuer(t), encodePublicKey(t, rsaKey)
-	verifier := newTestVerifier(t,
-		newTestIssuer(t).EncodePublicKey(), rsaPEM, encodePublicKey(t, edwardsKey), issuer.EncodePublicKey())
+	var curveKeys [3]*ecdsa.PrivateKey
+	for index := range curveKeys {
+		curveKeys[index], err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		require.NoError(t, err)
+	}
+	rsaPEM := encodePublicKey(t, rsaKey)
+	verifier := newTestVerifier(t, newTestIssuer(t).EncodePublicKey(), encodePublicKey(t, curveKeys[0]),
+		rsaPEM, encodePublicKey(t, edwardsKey), encodePublicKey(t, curveKeys[1]))
 	for _, test := range []struct {
 		method     jwt.SigningMethod
 		key        any
 		isAccepted bool
 	}{
-		{jwt.SigningMethodES256, issuer.key, true},
+		{jwt.SigningMethodES256, curveKeys[1], true},
 		{jwt.SigningMethodEdDSA, edwardsKey, true},
 		{jwt.SigningMethodRS256, rsaKey, true},
-		{jwt.SigningMethodES256, newTestIssuer(t).key, false},
+		{jwt.SigningMethodES256, curveKeys[2], false},
+		{jwt.SigningMethodEdDSA, newTestIssuer(t).key, false},
 		{jwt.SigningMethodPS256, rsaKey, false},
 		{jwt.SigningMethodHS256, rsaPEM, false},
 		{jwt.SigningMethodHS256, []byte(edwardsKey.Public().(ed25519.PublicKey)), false},
@@ -259,11 +265,15 @@ func BenchmarkCheck(b *testing.B) {
 			}
 		})
 	}
-	verifier, token := newTestVerifier(b, issuer.EncodePublicKey()), signClaims(b, issuer.method, issuer.key, nil)
-	b.Run("first use, ES256", func(b *testing.B) {
-		for b.Loop() {
-			_, err := verifier.Verify(token, time.Now())
-			require.NoError(b, err)
-		}
-	})
+	curveKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(b, err)
+	for method, key := range map[jwt.SigningMethod]crypto.Signer{issuer.method: issuer.key, jwt.SigningMethodES256: curveKey} {
+		verifier, token := newTestVerifier(b, encodePublicKey(b, key)), signClaims(b, method, key, nil)
+		b.Run("first use, "+method.Alg(), func(b *testing.B) {
+			for b.Loop() {
+				_, err := verifier.Verify(token, time.Now())
+				require.NoError(b, err)
+			}
+		})
+	}
 }

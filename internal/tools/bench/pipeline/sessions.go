@@ -1,12 +1,12 @@
 package pipeline
 
 import (
+	"crypto/tls"
 	"net/url"
 	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"github.com/valyala/fastjson"
 )
 
 // SessionHandler makes the calls of sessions. Each id that is passed to Send ends in exactly one call of its methods.
@@ -27,26 +27,21 @@ type SessionOptions struct {
 	MaxSessionCount int
 }
 
-// Session makes calls as one client does, with one HTTP request for each.
-type Session struct {
-	pool     *sessionPool
-	request  fasthttp.Request
-	response fasthttp.Response
-	buffer   []byte
-	parser   fastjson.Parser
-}
-
+// sessionPool runs each Session on a worker goroutine, which keeps its grown stack while it is idle.
 type sessionPool struct {
 	SessionOptions
-	client  *fasthttp.HostClient
-	workers sync.WaitGroup
+	address string
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
+	workers   sync.WaitGroup
 
 	mu struct {
 		sync.Mutex
-		queue []uint32
-		// idle holds the sessions that no worker uses. Their buffers are reused.
+		// queue is empty unless idle is. The last element of idle is used first.
+		queue       []uint32
 		idle        []*Session
 		workerCount int
+		isClosed    bool
 	}
 }
 
@@ -58,79 +53,67 @@ func NewSessions(options SessionOptions) (Connection, error) {
 		return nil, err
 	}
 	isTLS := parsed.Scheme == "https"
-	return &sessionPool{SessionOptions: options, client: &fasthttp.HostClient{
-		Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, MaxConns: options.MaxSessionCount,
-		MaxIdemponentCallAttempts: 1, NoDefaultUserAgentHeader: true, ConnPoolStrategy: fasthttp.LIFO,
-	}}, nil
+	pool := &sessionPool{SessionOptions: options, address: fasthttp.AddMissingPort(parsed.Host, isTLS)}
+	if isTLS {
+		pool.tlsConfig = &tls.Config{ServerName: parsed.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	}
+	return pool, nil
 }
 
 func (p *sessionPool) Send(ids []uint32) {
 	p.mu.Lock()
-	p.mu.queue = append(p.mu.queue, ids...)
-	startCount := min(len(ids), p.MaxSessionCount-p.mu.workerCount)
-	p.mu.workerCount += startCount
-	p.mu.Unlock()
-	for range startCount {
-		p.workers.Go(p.runQueued)
+	defer p.mu.Unlock()
+	for _, id := range ids {
+		last := len(p.mu.idle) - 1
+		switch {
+		case last >= 0:
+			p.mu.idle[last].assigned <- id
+			p.mu.idle = p.mu.idle[:last]
+		case p.mu.workerCount < p.MaxSessionCount:
+			p.mu.workerCount++
+			p.workers.Go(func() { p.runWorker(id) })
+		default:
+			p.mu.queue = append(p.mu.queue, id)
+		}
 	}
 }
 
-// runQueued returns when the queue is empty.
-func (p *sessionPool) runQueued() {
+func (p *sessionPool) runWorker(id uint32) {
+	session := newSession(p)
+	defer session.disconnect()
+	for isOpen := true; isOpen; id, isOpen = <-session.assigned {
+		p.Handler.RunSession(id, session)
+		p.assignNext(session)
+	}
+}
+
+// assignNext gives session the first id of the queue, or makes it idle.
+func (p *sessionPool) assignNext(session *Session) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	session := p.takeSession()
-	for len(p.mu.queue) > 0 {
-		id := p.mu.queue[0]
+	switch {
+	case len(p.mu.queue) > 0:
+		session.assigned <- p.mu.queue[0]
 		p.mu.queue = p.mu.queue[1:]
-		p.mu.Unlock()
-		p.Handler.RunSession(id, session)
-		p.mu.Lock()
+	case p.mu.isClosed:
+		close(session.assigned)
+	default:
+		p.mu.idle = append(p.mu.idle, session)
 	}
-	p.mu.idle = append(p.mu.idle, session)
-	p.mu.workerCount--
-}
-
-// takeSession needs p.mu.
-func (p *sessionPool) takeSession() *Session {
-	if last := len(p.mu.idle) - 1; last >= 0 {
-		session := p.mu.idle[last]
-		p.mu.idle = p.mu.idle[:last]
-		return session
-	}
-	session := &Session{pool: p}
-	session.request.SetRequestURI(p.URL)
-	session.request.Header.SetMethod(fasthttp.MethodPost)
-	session.request.Header.SetContentType("application/json")
-	return session
 }
 
 func (p *sessionPool) Close() {
 	p.mu.Lock()
 	queue := p.mu.queue
+	for _, session := range p.mu.idle {
+		close(session.assigned)
+	}
 	p.mu.queue = nil
+	p.mu.idle = nil
+	p.mu.isClosed = true
 	p.mu.Unlock()
 	for _, id := range queue {
 		p.Handler.CancelSession(id)
 	}
 	p.workers.Wait()
-	p.client.CloseIdleConnections()
-}
-
-// SetToken sets the bearer token of the following calls. A handler sets one for all of its sessions or for none.
-func (s *Session) SetToken(token string) {
-	s.buffer = append(append(s.buffer[:0], "Bearer "...), token...)
-	s.request.Header.SetBytesV(fasthttp.HeaderAuthorization, s.buffer)
-}
-
-// Call sends the members "method" and "params" that appendCall appends. The response is valid until the next call.
-// It is nil if the request failed, or if the answer is not JSON.
-func (s *Session) Call(appendCall func(buffer []byte) []byte) *fastjson.Value {
-	s.buffer = append(s.buffer[:0], `{"jsonrpc":"2.0","id":1,`...)
-	s.buffer = append(appendCall(s.buffer), '}')
-	s.request.SetBodyRaw(s.buffer)
-	if s.pool.client.DoTimeout(&s.request, &s.response, s.pool.Timeout) != nil {
-		return nil
-	}
-	return ParseJSON(&s.parser, s.response.Body())
 }

@@ -201,7 +201,7 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 	before, previous := f.mu.at, f.mu.current
 	f.mu.current, changed = f.service.observer.takeSnapshot()
 	if err := f.advanceLocked(); err != nil {
-		f.mu.overflowed = append(f.mu.overflowed, f.mu.members.all...)
+		f.markAllOverflowedLocked(before)
 		f.mu.at = f.newWalk(f.mu.current, nil).getTailPosition()
 	}
 	f.demoteOverflowedLocked()
@@ -218,6 +218,17 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 		pause = min(time.Duration(f.mu.subscriberCount)*flushPausePerReader, maxFlushPause)
 	}
 	return changed, pause
+}
+
+// markAllOverflowedLocked makes all members leave. One that got nothing in this round continues from roundStart, and
+// not from its last heartbeat, which may be 30 s older.
+func (f *feed) markAllOverflowedLocked(roundStart position) {
+	for _, member := range f.mu.members.all {
+		if member.listedRound != f.round && !member.isOverflowed {
+			member.at = roundStart
+		}
+	}
+	f.mu.overflowed = append(f.mu.overflowed, f.mu.members.all...)
 }
 
 // writeQueued writes the frames of the round. Heartbeats go last and apart, so that they delay no event.

@@ -1,12 +1,15 @@
 package readerapi
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func (g *testGateway) subscribeWithGap(t *testing.T, gap time.Duration) *testReader {
@@ -93,4 +96,28 @@ func TestPauseOfTheGatewayDisconnectsNobody(t *testing.T) {
 	addBatch(branch, 1, 1)
 	gateway.publishAll(branch)
 	reader.expect("payment 1/0 preconfirmed")
+}
+
+func TestIdleSubscriberCatchesUpFromThePositionOfTheFeed(t *testing.T) {
+	t.Parallel()
+	const idleBlockCount = 20
+	branch := network.NewBranch()
+	gateway := startGateway(t, branch, Limits{})
+	phone := gateway.subscribeWithGap(t, maxHeartbeatGap)
+	busy := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(2)})
+	busy.expectHeartbeats(2)
+	for range idleBlockCount {
+		branch.AddTransfers(chainfixture.Transfer{Receiver: 2})
+		branch.Seal()
+		gateway.publishAll(branch)
+		require.Equal(t, "final", busy.readEvent().Status)
+	}
+	for range maxLiveBlocks + 1 {
+		branch.Seal()
+	}
+	addBatch(branch, 1, 1)
+	gateway.publishAll(branch)
+	phone.expect(fmt.Sprintf("payment %d/0 preconfirmed", branch.Head().Block))
+	require.Positive(t, testutil.ToFloat64(gateway.service.metrics.demotions))
+	require.Less(t, testutil.ToFloat64(gateway.service.metrics.blockLoads), float64(idleBlockCount/2))
 }

@@ -66,8 +66,8 @@ func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
 		return nil, err
 	}
 	arguments := &callArguments{block: selector}
-	if err := json.Unmarshal([]byte(transaction.Raw), arguments); err != nil {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %v", err)
+	if err := decodeTransaction(transaction, arguments.decodeMember); err != nil {
+		return nil, err
 	}
 	if len(arguments.Input) == 0 {
 		arguments.Input = arguments.Data

@@ -2,7 +2,6 @@ package walletapi
 
 import (
 	"cmp"
-	"encoding/json"
 	"math/big"
 	"math/rand/v2"
 
@@ -76,10 +75,9 @@ func (a *api) parseFillParams(call *jsonrpc.Call) (*callArguments, fillArguments
 	if err := jsonrpc.ValidateKeyCase("transaction", transaction, "nonce", "gas", "type", "chainId"); err != nil {
 		return nil, filled, err
 	}
-	err = json.Unmarshal([]byte(transaction.Raw), &filled)
+	err = decodeTransaction(transaction, filled.decodeMember)
 	switch {
 	case err != nil:
-		err = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %v", err)
 	case arguments.From == nil:
 		err = newParamError("transaction", "an object with from")
 	case arguments.To == nil && arguments.envelope == nil:

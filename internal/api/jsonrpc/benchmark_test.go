@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -28,6 +29,9 @@ var (
 	benchmarkResult  = strings.Repeat("0", 1050)
 )
 
+// proofBytes is the size of a preconfirmation with three paths in a block of 50,000 payments.
+const proofBytes = 4700
+
 type benchmarkService struct{}
 
 func (benchmarkService) Pay(string) string { return benchmarkResult }
@@ -50,6 +54,16 @@ func BenchmarkCall(b *testing.B) {
 	for _, server := range []*Server{payments, reads} {
 		server.clients.perSecond = [classCount]int{1e9, 1e9}
 	}
+	secured, securedClient := newSecuredServer(b)
+	secured.HandleStaged("test_pay", access.RulePublic, handler)
+	secured.clients.perSecond = reads.clients.perSecond
+	connectHTTPS := func(b *testing.B, address string, callCount int) func() {
+		socket, err := tls.Dial("tcp", address, securedClient)
+		require.NoError(b, err)
+		return postCalls(b, socket, callCount)
+	}
+	proofs, proofResult := NewServer(Options{}), []byte(`"`+strings.Repeat("0", proofBytes)+`"`)
+	proofs.HandleInline("test_pay", access.RulePublic, func(*Call) ([]byte, error) { return proofResult, nil })
 	reference := rpc.NewServer()
 	require.NoError(b, reference.RegisterName("test", benchmarkService{}))
 	serve := func(handler http.Handler) string {
@@ -72,6 +86,8 @@ func BenchmarkCall(b *testing.B) {
 		{"websocket/100", paymentsAddress, connectWebSocket, 100},
 		{"websocket/100/reads", serveOnLoopback(b, reads), connectWebSocket, 100},
 		{"http/1", paymentsAddress, connectHTTP, 1},
+		{"http/1/proof", serveOnLoopback(b, proofs), connectHTTP, 1},
+		{"https/1", serveOnLoopback(b, secured), connectHTTPS, 1},
 		{"http/100", paymentsAddress, connectHTTP, 100},
 		{"go-ethereum/websocket/1", referenceSocketAddress, connectWebSocket, 1},
 		{"go-ethereum/websocket/100", referenceSocketAddress, connectWebSocket, 100},
@@ -88,6 +104,14 @@ func BenchmarkCall(b *testing.B) {
 			b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N*testCase.callCount), "cpu-ns/call")
 		})
 	}
+}
+
+// newSecuredServer also returns the configuration of a client that trusts it.
+func newSecuredServer(b *testing.B) (*Server, *tls.Config) {
+	source := httptest.NewTLSServer(nil)
+	b.Cleanup(source.Close)
+	server := NewServer(Options{TLS: &tls.Config{Certificates: source.TLS.Certificates}})
+	return server, source.Client().Transport.(*http.Transport).TLSClientConfig
 }
 
 func getProcessCPUTime(b *testing.B) time.Duration {
@@ -124,10 +148,14 @@ func connectWebSocket(b *testing.B, address string, callCount int) func() {
 	}
 }
 
-// connectHTTP returns a function that posts callCount calls and reads the response.
 func connectHTTP(b *testing.B, address string, callCount int) func() {
 	socket, err := net.Dial("tcp", address)
 	require.NoError(b, err)
+	return postCalls(b, socket, callCount)
+}
+
+// postCalls returns a function that posts callCount calls and reads the response.
+func postCalls(b *testing.B, socket net.Conn, callCount int) func() {
 	b.Cleanup(func() { _ = socket.Close() })
 	body := benchmarkRequest
 	if callCount > 1 {

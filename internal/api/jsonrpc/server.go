@@ -32,6 +32,8 @@ const (
 	drainPollInterval = 5 * time.Millisecond
 	// cancelMargin is the time before Shutdown's deadline in which cancelled calls return and their responses are written.
 	cancelMargin = 500 * time.Millisecond
+	// httpWriteBufferBytes holds the response with a proof, which would otherwise take two writes and two packets.
+	httpWriteBufferBytes = 8 << 10
 )
 
 // Handler answers a call with encoded JSON, which must not be modified afterwards. A nil result is null.
@@ -154,6 +156,7 @@ func NewServer(options Options) *Server {
 		// The library quotes malformed requests, with their tokens, even with SecureErrorLogMessage.
 		Logger:      log.New(io.Discard, "", 0),
 		Concurrency: limits.MaxConnections + maxEvictedWorkerCount, ReadBufferSize: limits.MaxHeaderBytes,
+		WriteBufferSize: httpWriteBufferBytes,
 		// A streamed body is read by serveHTTP, which applies the limits.
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
 		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(),

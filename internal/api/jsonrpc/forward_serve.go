@@ -52,13 +52,13 @@ func (s *Server) serveLightGateway(conn *tls.Conn, linkNumber uint64) {
 		connlimit.SetIdle(conn, false)
 		s.serveForwardedCalls(conn, linkNumber)
 	default:
-		_ = s.http.ServeConn(conn) // The client sees the end of its connection.
+		_ = s.http.ServeConn(makeDetachable(conn)) // The client sees the end of its connection.
 	}
 }
 
 // isFromLightGateway relies on the public port, which asks for no certificate.
 func isFromLightGateway(conn net.Conn) bool {
-	secured, isTLS := conn.(*tls.Conn)
+	secured, isTLS := unwrapDetachable(conn).(*tls.Conn)
 	return isTLS && len(secured.ConnectionState().VerifiedChains) > 0
 }
 

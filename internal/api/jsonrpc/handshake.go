@@ -42,9 +42,11 @@ func normalizeHandshake(header *fasthttp.RequestHeader) []byte {
 
 // upgradeConnection takes the connection from the HTTP server, whose header buffer a WebSocket would otherwise keep.
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
-	handshake, socket := normalizeHandshake(&request.Request.Header), request.Conn()
+	handshake, handle := normalizeHandshake(&request.Request.Header), request.Conn().(detachable).getHandle()
+	socket := handle.Conn
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(buffered net.Conn) {
+		handle.isDetached.Store(true)
 		// With a deadline in the past, the read ends where the buffer does.
 		_ = socket.SetReadDeadline(time.Unix(1, 0))
 		var received bytes.Buffer

@@ -53,7 +53,7 @@ func newHTTPTable(limits Limits, clients *clientTable) *httpTable {
 func (t *httpTable) updateState(connection net.Conn, state fasthttp.ConnState) {
 	switch state {
 	case fasthttp.StateNew:
-		evicted := t.addConnection(connection)
+		evicted := unwrapDetachable(t.addConnection(connection))
 		if secured, isTLS := evicted.(*tls.Conn); isTLS {
 			// Its own Close would wait to write an alert.
 			evicted = secured.NetConn()

@@ -160,8 +160,8 @@ func NewServer(options Options) *Server {
 		// A streamed body is read by serveHTTP, which applies the limits.
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
 		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(),
-		IdleTimeout:  time.Duration(limits.IdleTimeoutSeconds) * time.Second,
-		ErrorHandler: server.refuseMalformed, KeepHijackedConns: true,
+		IdleTimeout:           time.Duration(limits.IdleTimeoutSeconds) * time.Second,
+		ErrorHandler:          server.refuseMalformed,
 		NoDefaultServerHeader: true, CloseOnShutdown: true,
 		ConnState: server.httpConnections.updateState,
 	}
@@ -229,7 +229,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
 	fdtable.Reserve()
-	return s.http.Serve(listener)
+	return s.http.Serve(detachableListener{listener})
 }
 
 // onceClosedListener lets both Serve and the HTTP server close a listener.

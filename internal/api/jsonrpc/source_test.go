@@ -14,20 +14,22 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-func measureLiveBytes() int {
+func measureMemory() (liveBytes, allocatedBytes int) {
 	var statistics runtime.MemStats
 	// The second collection empties the pools.
 	runtime.GC()
 	runtime.GC()
 	runtime.ReadMemStats(&statistics)
-	return int(statistics.HeapAlloc + statistics.StackInuse)
+	return int(statistics.HeapAlloc + statistics.StackInuse), int(statistics.TotalAlloc)
 }
 
 func TestIdleWebSocketKeepsNoBufferAndNoWriter(t *testing.T) {
-	const connectionCount = 500
-	server := startTestServer(t, nil)
+	// The race detector makes a pool drop a quarter of its buffers, so that of the header must outweigh the others.
+	const connectionCount, headerBytes = 500, 256 << 10
+	server := startTestServer(t, func(limits *Limits) { limits.MaxHeaderBytes = headerBytes })
 	dialer := websocket.Dialer{ReadBufferSize: 128, WriteBufferSize: 128}
-	bytesBefore, goroutinesBefore := measureLiveBytes(), runtime.NumGoroutine()
+	bytesBefore, allocatedBefore := measureMemory()
+	goroutinesBefore := runtime.NumGoroutine()
 	for range connectionCount {
 		conn, response, err := dialer.Dial("ws://"+server.address, nil)
 		require.NoError(t, err)
@@ -35,8 +37,11 @@ func TestIdleWebSocketKeepsNoBufferAndNoWriter(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 		server.subscribe(&testSocket{Conn: conn, t: t})
 	}
-	connectionBytes := (measureLiveBytes() - bytesBefore) / connectionCount
-	t.Logf("%d bytes per connection, with the client's", connectionBytes)
+	bytesAfter, allocatedAfter := measureMemory()
+	connectionBytes := (bytesAfter - bytesBefore) / connectionCount
+	handshakeBytes := (allocatedAfter - allocatedBefore) / connectionCount
+	t.Logf("a connection allocates %d bytes and keeps %d, with the client's", handshakeBytes, connectionBytes)
+	require.Less(t, handshakeBytes, headerBytes)
 	require.Less(t, connectionBytes, readBufferBytes)
 	require.Less(t, runtime.NumGoroutine()-goroutinesBefore, connectionCount+maxIdleWorkers)
 }

@@ -23,6 +23,7 @@ var errClosedByClient = errors.New("the client closed the connection")
 
 // getTCPConn returns the socket.Conn that carries connection, or nil.
 func getTCPConn(connection net.Conn) *socket.Conn {
+	connection = unwrapDetachable(connection)
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}

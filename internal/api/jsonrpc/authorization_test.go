@@ -133,8 +133,9 @@ func TestMalformedRequestIsLoggedWithoutItsToken(t *testing.T) {
 			require.NoError(t, err)
 			_, err = io.WriteString(connection, request)
 			require.NoError(t, err)
-			require.NoError(t, connection.(*net.TCPConn).CloseWrite())
-			_, _ = io.Copy(io.Discard, connection) // The server may reset the connection.
+			// The server may reset the connection before or during these two calls.
+			_ = connection.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, connection)
 			require.NoError(t, connection.Close())
 		}
 	})

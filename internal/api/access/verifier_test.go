@@ -267,7 +267,8 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	curveKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(b, err)
-	for method, key := range map[jwt.SigningMethod]crypto.Signer{issuer.method: issuer.key, jwt.SigningMethodES256: curveKey} {
+	keys := map[jwt.SigningMethod]crypto.Signer{issuer.method: issuer.key, jwt.SigningMethodES256: curveKey}
+	for method, key := range keys {
 		verifier, token := newTestVerifier(b, encodePublicKey(b, key)), signClaims(b, method, key, nil)
 		b.Run("first use, "+method.Alg(), func(b *testing.B) {
 			for b.Loop() {

@@ -14,7 +14,8 @@ import (
 func decodeTransaction(transaction gjson.Result, decodeMember func(name, encoded string) error) (err error) {
 	transaction.ForEach(func(name, value gjson.Result) bool {
 		if memberError := decodeMember(name.Str, value.Raw); memberError != nil {
-			err = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %s: %v", name.Str, memberError)
+			err = jsonrpc.Errorf(jsonrpc.CodeInvalidParams,
+				"invalid argument transaction: %s: %v", name.Str, memberError)
 		}
 		return err == nil
 	})

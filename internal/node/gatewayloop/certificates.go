@@ -16,14 +16,45 @@ import (
 // cachedCertificateBlockCount bounds the certificates that were read from the history. A detached one takes 32 bytes per payment.
 const cachedCertificateBlockCount = 8
 
+// cachedFinalityBlockCount bounds the verified finality certificates, of a few hundred bytes each.
+const cachedFinalityBlockCount = 256
+
 // certificateCache keeps the certificates that a node has read from the history. It is safe for concurrent use.
 type certificateCache struct {
 	blocks  *lru.Cache[uint64, chain.BlockCertificates]
 	lookups singleflight.Group
+	// finality holds complete certificates whose signatures verifyFinality has checked.
+	finality *lru.Cache[finalityKey, chain.FinalityCertificate]
+}
+
+// finalityKey names a block, and the revision of the keys that have verified its certificate.
+type finalityKey struct {
+	block       chain.BlockSummary
+	keyRevision uint64
 }
 
 func newCertificateCache() *certificateCache {
-	return &certificateCache{blocks: lru.NewCache[uint64, chain.BlockCertificates](cachedCertificateBlockCount)}
+	return &certificateCache{
+		blocks:   lru.NewCache[uint64, chain.BlockCertificates](cachedCertificateBlockCount),
+		finality: lru.NewCache[finalityKey, chain.FinalityCertificate](cachedFinalityBlockCount),
+	}
+}
+
+// verifyFinality returns held with only its valid signatures. Once they have been complete for a block, it checks none:
+// every payment whose proof is asked for after its seal needs them, and under overload that is most payments.
+func (c *certificateCache) verifyFinality(
+	held chain.FinalityCertificate, keys *chain.Verifier,
+) chain.FinalityCertificate {
+	key := finalityKey{block: held.Block, keyRevision: keys.GetRevision()}
+	verified, isCached := c.finality.Get(key)
+	if isCached {
+		return verified
+	}
+	verified = chain.FinalityCertificate{Block: held.Block}.Merge(held.Signatures, keys)
+	if verified.IsComplete() {
+		c.finality.Add(key, verified)
+	}
+	return verified
 }
 
 // findCertificate is source.FindCertificate. One answer usually covers a whole block, so a call first waits for
@@ -71,7 +102,7 @@ func (b *backend) GetFinalityCertificate(ctx context.Context, block chain.BlockS
 	var held chain.FinalityCertificate
 	err := b.readReplica(func(r *replica.Replica) { held, _ = r.Tree().GetFinalityCertificate(block.Number) })
 	if err == nil && held.Block == block {
-		verified := chain.FinalityCertificate{Block: block}.Merge(held.Signatures, b.follower.Keys.Final)
+		verified := b.certificates.verifyFinality(held, b.follower.Keys.Final)
 		if verified.IsComplete() {
 			return verified, nil
 		}

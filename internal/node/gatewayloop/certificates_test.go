@@ -10,10 +10,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // certificateHistory has one certificate, and cannot prove an absence. Its other methods panic.
@@ -52,4 +54,21 @@ func TestConcurrentCertificateLookupsShareOnlyACoveringAnswer(t *testing.T) {
 		group.Wait()
 		assert.EqualValues(t, 2, source.lookupCount.Load())
 	})
+}
+
+func TestOnlyAVerifiedFinalityCertificateIsReused(t *testing.T) {
+	network, cache := chainfixture.NewNetwork(1), newCertificateCache()
+	keys, err := chain.NewVerifier(network.Genesis)
+	require.NoError(t, err)
+	branch := network.NewBranch()
+	valid := network.SignFinality(chain.SummarizeBlock(branch.Seal()), 0, 2)
+	next := network.SignFinality(chain.SummarizeBlock(branch.Seal()), 0, 2)
+	forged := chain.FinalityCertificate{Block: valid.Block, Signatures: next.Signatures}
+	assert.False(t, cache.verifyFinality(forged, keys).IsComplete())
+	assert.Equal(t, valid, cache.verifyFinality(valid, keys))
+	assert.Equal(t, valid, cache.verifyFinality(forged, keys), "the signatures are those that were verified")
+
+	rival := valid
+	rival.Block.Hash[0]++
+	assert.False(t, cache.verifyFinality(rival, keys).IsComplete())
 }

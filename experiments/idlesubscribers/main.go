@@ -8,6 +8,8 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +18,11 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 )
 
+// sourceAddressCount is the number of loopback addresses, and so of clients: one may hold only half of a port.
+const sourceAddressCount = 8
+
 func main() {
-	url := flag.String("url", "", "the gateway")
+	url := flag.String("url", "", "the gateway, on loopback")
 	token := flag.String("token", "", "an operator token, for a private chain")
 	count := flag.Int("count", 13_500, "the number of subscriptions")
 	rate := flag.Int("rate", 2000, "the subscriptions that start per second")
@@ -29,11 +34,18 @@ func main() {
 	if *token != "" {
 		options.Token = client.StaticToken(*token)
 	}
-	follow := func(index int) {
-		connection, err := client.New([]string{*url}, options)
+	connections := make([]*client.Client, sourceAddressCount)
+	for index := range connections {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+index))}}
+		options.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}
+		var err error
+		connections[index], err = client.New([]string{*url}, options)
 		if err != nil {
 			log.Fatal(err)
 		}
+	}
+	follow := func(index int) {
+		connection := connections[index%sourceAddressCount]
 		addresses := make([]common.Address, 1)
 		binary.BigEndian.PutUint64(addresses[0][:], uint64(index)+1)
 		isStarted, followOptions := false, client.FollowOptions{HeartbeatGap: *gap}

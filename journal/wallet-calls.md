@@ -66,6 +66,9 @@ The profile is flat, and the same code takes several times as long as in a bench
 | Each of the generator's sessions has its own connection and goroutine. | 29.5 to 37.4 µs per three calls became 27.7 to 31.6, with the server (`BenchmarkSession`). |
 | A block's finality certificate is verified once. | Two signature checks less for each proof of a final payment. They took 16 of the gateway's 278 µs per offered payment in an overloaded run, where proofs come after the seal. |
 
+**HTTPS.** Two gateways of one devnet, one with `rpc_tls`, took 1,000 payments/s for 5 s alternately, all on two busy cores. A payment cost 344, 375 and 348 µs over HTTP, and 420, 471 and 392 over HTTPS, with the handshakes
+of the generator's connections. Two of the three runs over HTTPS had a p99 of 0.5 to 0.7 s, against at most 0.13. The likely cause is that a slow answer makes the generator open more connections, whose handshakes slow it further.
+
 ## The second measurement
 
 Before and after those changes, alternately, on 32 vCPUs of an AMD EPYC: `--rate 50000 --duration 8s --ramp-up 2s`, which offers 44,400/s on average, on a private devnet. No check failed.

@@ -61,3 +61,17 @@ The kernel frees a process's memory before it closes its files, so the ports and
 
 - Solo blocks are not final, so the range download does not cover them.
 - After an outage with 500,000 or more payments waiting, resends kept this machine overloaded until the end of the run.
+
+## Indexing during the load
+
+The accounts were indexed after the last one was read, while the disk stood idle. Records were inserted one at a time into a growing index.
+Now a worker indexes each page of accounts that it has decoded, and all cores index the records once their number is known.
+
+Four cores of a shared Intel Xeon, from a file that the page cache lacks, alternately, in seconds:
+
+| Snapshot | Before | After |
+| --- | --- | --- |
+| 20 million accounts | 1.13, 1.17, 1.13 | 0.86, 0.83, 0.88 |
+| 10 million records, a quarter of them with an expiry | 6.36, 6.08, 5.70 | 1.56, 1.59, 1.38 |
+
+On two cores that other work also used, the accounts were slower: 1.70, 1.72 and 1.55 s against 1.53, 1.35 and 1.34. The workers probably delayed the goroutine that reads.

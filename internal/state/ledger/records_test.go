@@ -169,3 +169,29 @@ func makeSealOfVersion2(ledger *Ledger) *chain.Entry {
 		chain.NullSigner{},
 	)
 }
+
+func TestLoadIndexesRecordsOfSeveralPagesAndRefusesADuplicate(t *testing.T) {
+	const recordCount = 3 * uint64(recordsPerPage)
+	ledger := newFundedLedger(t, 1)
+	for index := range recordCount {
+		ledger.setRecord(new(makeKey(index)), effects.Record{Value: uint256.Int{index + 1}})
+	}
+	loaded := loadSnapshot(t, ledger, ledger.Checkpoint())
+	// The later keys make the loaded index grow.
+	for index := recordCount; index < 3*recordCount; index++ {
+		loaded.setRecord(new(makeKey(index)), effects.Record{Value: uint256.Int{index + 1}})
+	}
+	version := loaded.Checkpoint()
+	for index := range 3 * recordCount {
+		if record, _ := loaded.GetRecord(makeKey(index), version); record.Value[0] != index+1 {
+			t.Fatalf("record %d has the value %d, expected %d", index, record.Value[0], index+1)
+		}
+	}
+
+	ledger.records.table.getRecord(uint32(recordCount - 1)).address = makeAddress(0)
+	var file bytes.Buffer
+	require.NoError(t, ledger.WriteSnapshot(&file, makeSealOfVersion2(ledger), ledger.Checkpoint()))
+	_, _, err := ReadSnapshot(&file, ledger.genesis)
+	require.ErrorIs(t, err, ErrCorruptSnapshot)
+	require.ErrorContains(t, err, "is a duplicate")
+}

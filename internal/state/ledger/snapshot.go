@@ -207,7 +207,7 @@ func ReadSnapshot(reader io.Reader, genesis *chain.Genesis) (*Ledger, *chain.Ent
 		err = ledger.readNotices(frames, header.NoticeCount)
 	}
 	if err == nil {
-		err = readRecordFrames(frames, header, ledger.loadRecord)
+		err = ledger.readRecords(frames, header)
 	}
 	if err != nil {
 		ledger.Close()

@@ -9,22 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A load has two steps, each on all cores. First the caller's goroutine reads and checks the frames, and hands each
-// page of encoded accounts to a worker. Then the workers fill the index. The first touch of a page can take 10 ms in a
-// virtual machine, far longer than decoding it, so no two workers fault on the same page. See journal/restart.md.
+// The caller's goroutine of a load reads and checks the frames, and hands each page of encoded accounts to a worker.
+// That decodes the page, and indexes it while it is in the CPU's cache and the disk reads the next ones. The first
+// touch of a page can take 10 ms in a virtual machine, far longer than decoding it, so no two workers fault on the
+// same page. See journal/restart.md.
 
 // maxPagesPerMapping bounds the address space that a load maps for accounts that the header announces and the file may lack.
 const maxPagesPerMapping = 128
-
-func (l *Ledger) readAccounts(frames *frameReader, accountCount uint64) error {
-	if err := l.readPages(&accountReader{frames: frames, remainingCount: accountCount}, accountCount); err != nil {
-		return err
-	}
-	if err := l.accounts.buildIndex(); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorruptSnapshot, err)
-	}
-	return nil
-}
 
 // accountReader joins the payloads of the account frames.
 type accountReader struct {
@@ -52,20 +43,27 @@ func (r *accountReader) fill(buffer []byte) (err error) {
 	return nil
 }
 
-// readPages fills the empty table with accountCount records, and sums their balances.
-func (l *Ledger) readPages(reader *accountReader, accountCount uint64) (err error) {
+// readAccounts fills the empty table with accountCount records, and sums their balances.
+func (l *Ledger) readAccounts(frames *frameReader, accountCount uint64) (err error) {
+	reader := &accountReader{frames: frames, remainingCount: accountCount}
 	var workers errgroup.Group
 	var supplyMutex sync.Mutex
 	buffers := make(chan []byte, getWorkerCount()+1)
 	for range cap(buffers) {
 		buffers <- nil
 	}
-	pageCount, pageLength := int((accountCount+uint64(recordsPerPage)-1)/uint64(recordsPerPage)), minRecordCount
+	pageCount := int((accountCount + uint64(recordsPerPage) - 1) / uint64(recordsPerPage))
+	pageLength := minRecordCount
 	for uint64(pageLength) < min(accountCount, uint64(recordsPerPage)) {
 		pageLength *= 2
 	}
-	for table := &l.accounts; uint64(table.count) < accountCount; {
-		count, buffer := int(min(accountCount-uint64(table.count), uint64(recordsPerPage))), <-buffers
+	table := &l.accounts
+	// The workers read pages, so it must not move.
+	table.pages = make([]array[accountRecord], pageCount)
+	for pageIndex := range pageCount {
+		first := table.count
+		count := int(min(accountCount-uint64(first), uint64(recordsPerPage)))
+		buffer := <-buffers
 		if buffer == nil {
 			buffer = make([]byte, count*EncodedAccountBytes)
 		}
@@ -73,15 +71,20 @@ func (l *Ledger) readPages(reader *accountReader, accountCount uint64) (err erro
 		if err = reader.fill(encoded); err != nil {
 			break
 		}
-		pageIndex := int(table.count / recordsPerPage)
-		if pageIndex == len(table.pages) {
-			table.pages = append(table.pages, allocateArrays[accountRecord](min(pageCount-pageIndex, maxPagesPerMapping), pageLength)...)
+		if pageIndex == 0 {
+			table.allocateIndex(uint32(accountCount))
 		}
-		page := table.pages[pageIndex]
+		if pageIndex%maxPagesPerMapping == 0 {
+			mappedCount := min(pageCount-pageIndex, maxPagesPerMapping)
+			copy(table.pages[pageIndex:], allocateArrays[accountRecord](mappedCount, pageLength))
+		}
 		table.count += uint32(count)
 		workers.Go(func() error {
-			supply, isOverflow := decodeAccounts(encoded, page.elements[:count])
-			buffers <- buffer
+			defer func() { buffers <- buffer }()
+			supply, isOverflow := decodeAccounts(encoded, table.pages[pageIndex].elements[:count])
+			if duplicate := table.indexShared(int(first), int(first)+count, 0); duplicate != nil {
+				return fmt.Errorf("%w: %w: %s", ErrCorruptSnapshot, ErrDuplicateAccount, duplicate.address)
+			}
 			supplyMutex.Lock()
 			defer supplyMutex.Unlock()
 			if _, isTotalOverflow := l.totalSupply.AddOverflow(&l.totalSupply, &supply); isOverflow || isTotalOverflow {
@@ -106,33 +109,40 @@ func decodeAccounts(encoded []byte, records []accountRecord) (supply uint256.Int
 	return supply, false
 }
 
-// buildIndex indexes the records of a table that has no index. The order within a probe sequence depends on the
-// scheduler. Only removeNewest depends on that order, and it never removes a loaded account.
-func (t *accountTable) buildIndex() error {
+// allocateIndex gives a table that has no index an empty one for recordCount records.
+func (t *accountTable) allocateIndex(recordCount uint32) {
 	slotCount := minSlotCount
-	for isOverloaded(t.count, slotCount) {
+	for isOverloaded(recordCount, slotCount) {
 		slotCount *= 2
 	}
 	t.index = newAccountIndex(slotCount, forThroughput)
 	runInParallel(slotCount, t.index.getHugePageLength(), func(first, end int) { clear(t.index.elements[first:end]) })
-	var duplicate atomic.Pointer[accountRecord]
-	runInParallel(int(t.count), int(recordsPerPage), func(first, end int) {
-		var hashes [prefetchCount]uint64
-		for ; first < end; first += prefetchCount {
-			group := hashes[:min(prefetchCount, end-first)]
-			for offset := range group {
-				group[offset] = hashAddress(&t.getRecord(uint32(first + offset)).address)
-			}
-			t.index.loadSharedSlots(group)
-			for offset, hash := range group {
-				if index := uint32(first + offset); !t.tryInsertShared(hash, index) {
-					duplicate.Store(t.getRecord(index))
-				}
+}
+
+// indexShared indexes the records from first up to end while other goroutines index others. It returns a record that
+// is a duplicate, or nil. flag is 0, or recordFlag for a recordTable.
+//
+// The order within a probe sequence depends on the scheduler. Only removeNewest depends on that order, and it never
+// removes a loaded account.
+func (t *accountTable) indexShared(first, end int, flag uint32) *accountRecord {
+	var hashes [prefetchCount]uint64
+	for ; first < end; first += prefetchCount {
+		group := hashes[:min(prefetchCount, end-first)]
+		for offset := range group {
+			record := t.getRecord(uint32(first + offset))
+			if flag == recordFlag {
+				key := record.decodeKey()
+				group[offset] = hashKey(&key)
+			} else {
+				group[offset] = hashAddress(&record.address)
 			}
 		}
-	})
-	if record := duplicate.Load(); record != nil {
-		return fmt.Errorf("%w: %s", ErrDuplicateAccount, record.address)
+		t.index.loadSharedSlots(group)
+		for offset, hash := range group {
+			if index := uint32(first + offset); !t.tryInsertShared(hash, index, flag) {
+				return t.getRecord(index)
+			}
+		}
 	}
 	return nil
 }
@@ -144,16 +154,21 @@ func (x *accountIndex) loadSharedSlots(hashes []uint64) {
 	}
 }
 
-// tryInsertShared indexes a record while other goroutines do too. It returns false if the address is already indexed.
-// Two records with one address probe the same slots, so the later insertion meets the earlier.
-func (t *accountTable) tryInsertShared(hash uint64, index uint32) bool {
+// tryInsertShared indexes a record while other goroutines do too. It returns false if its address or key is already
+// indexed. Two such records probe the same slots, so the later insertion meets the earlier.
+func (t *accountTable) tryInsertShared(hash uint64, index, flag uint32) bool {
 	mask := t.index.getMask()
 	for slot, tag := splitHash(hash, mask); ; slot = (slot + 1) & mask {
 		element := &t.index.elements[slot]
 		if atomic.LoadUint32(element) == 0 && atomic.CompareAndSwapUint32(element, 0, tag|(index+1)) {
 			return true
 		}
-		if value := atomic.LoadUint32(element); value&^mask == tag && t.getRecord(value&mask-1).address == t.getRecord(index).address {
+		value := atomic.LoadUint32(element)
+		if value&^mask != tag {
+			continue
+		}
+		other, record := t.getRecord(value&mask-1), t.getRecord(index)
+		if other.address == record.address && (flag != recordFlag || other.decodeKey() == record.decodeKey()) {
 			return false
 		}
 	}

@@ -3,6 +3,9 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // The records follow the notices, in frames like those of the accounts. An empty frame ends them, because their number
@@ -61,13 +64,36 @@ func readRecordFrames(frames *frameReader, header *snapshotHeader, handleRecord 
 	return nil
 }
 
-func (l *Ledger) loadRecord(stored *accountRecord) error {
-	key := stored.decodeKey()
-	if key.GetKind() == 0 || stored.Balance.IsZero() || l.records.table.findKey(&key) != noIndex {
-		return fmt.Errorf("%w: the record %x has no kind, has the value 0, or is a duplicate", ErrCorruptSnapshot, key)
+// readRecords fills the empty table of records, and then indexes it on all cores.
+func (l *Ledger) readRecords(frames *frameReader, header *snapshotHeader) error {
+	table := &l.records.table
+	if err := readRecordFrames(frames, header, l.appendLoadedRecord); err != nil || table.count == 0 {
+		return err
 	}
-	index := l.records.table.createKey(&key, forThroughput)
-	l.records.indexChange(index, &stored.Account, 0)
-	l.records.table.getRecord(index).Account = stored.Account
+	table.allocateIndex(table.count)
+	table.usedSlotCount = int(table.count)
+	var duplicate atomic.Pointer[accountRecord]
+	runInParallel(int(table.count), int(recordsPerPage), func(first, end int) {
+		if record := table.indexShared(first, end, recordFlag); record != nil {
+			duplicate.Store(record)
+		}
+	})
+	if record := duplicate.Load(); record != nil {
+		return fmt.Errorf("%w: the record %x is a duplicate", ErrCorruptSnapshot, record.decodeKey())
+	}
+	return nil
+}
+
+// appendLoadedRecord adds a record to the table, but not to its index.
+func (l *Ledger) appendLoadedRecord(stored *accountRecord) error {
+	key := stored.decodeKey()
+	if key.GetKind() == 0 || stored.Balance.IsZero() {
+		return fmt.Errorf("%w: the record %x has no kind, or has the value 0", ErrCorruptSnapshot, key)
+	}
+	table := &l.records.table
+	record := table.appendRecord(forThroughput)
+	*record = accountRecord{Account: encodeRecord(&key, &effects.Record{}), address: stored.address}
+	l.records.indexChange(table.count-1, &stored.Account, 0)
+	record.Account = stored.Account
 	return nil
 }

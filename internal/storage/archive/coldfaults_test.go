@@ -310,3 +310,11 @@ func TestKnownIssueCorruptObjectOfAnExpiredBlockWaitsForTwoSnapshots(t *testing.
 	require.NoError(t, peer.takeSnapshot().cold.verifyExpiredBlocks(t.Context()))
 	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
 }
+
+func TestEnvelopesAreIndexedAndServedFromTheStorage(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChainWithSplits(t, 30)
+	replaced := openReplacedProducer(t, final, uploadChain(t, final, true).newOptions(final, 5))
+	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
+	final.CheckReader(t, replaced, 1, 25)
+}

@@ -32,6 +32,7 @@ func buildUnsignedTransfer(genesis *chain.Genesis, sender common.Address, nonce 
 	const protectedVOffset, transferGas = 35, 21000
 	scalar := make([]byte, benchmarkSignatureBytes)
 	scalar[0] = 1
+	copy(scalar[1:], sender[:])
 	content, err := chain.ParsePayment(genesis, chain.MustEncodeRLP([]any{
 		nonce, genesis.BaseFee, uint64(transferGas), common.Address{1}, uint64(1), []byte{},
 		protectedVOffset + 2*genesis.ChainID, scalar, scalar,

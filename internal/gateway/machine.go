@@ -35,6 +35,8 @@ type Environment interface {
 	RequestLookup(hash common.Hash, through uint64)
 	// RequestFinalBlock starts a read of a block from the history. HandleFinalBlock is then called exactly once.
 	RequestFinalBlock(number uint64)
+	// RequestSenders starts chain.CheckPayments for checks. HandleSenders is then called exactly once.
+	RequestSenders(checks []chain.PaymentCheck)
 	// GetOldestHeight returns the oldest block that a lookup covers. Only an embedded machine calls it.
 	GetOldestHeight() uint64
 }
@@ -108,7 +110,7 @@ func New(options Options) *Machine {
 		tracker:   m.tracker,
 		routes:    newRouteTable(options.Genesis.Members(), options.Verifiers),
 	}
-	m.admission = &admissionControl{localNode: node, upstream: m.upstream, tracker: m.tracker, routes: &m.router.routes}
+	m.admission = newAdmissionControl(m.tracker, &m.router.routes)
 	return m
 }
 
@@ -179,6 +181,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	}
 	if m.router.isSubmitDeferred(now) {
 		wakeAt = min(wakeAt, m.router.routes.nextSubmitAt)
+	}
+	if m.tracker.heldCount > 0 && now < m.admission.nextReleaseAt {
+		wakeAt = min(wakeAt, m.admission.nextReleaseAt)
 	}
 	if update.IsWaiting {
 		wakeAt = min(wakeAt, now+accountReaderPollPeriod)

@@ -8,70 +8,69 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 const (
-	// successorWindow is how long a client may go on sending before it has read a refusal.
-	successorWindow   = 100 * time.Millisecond
-	refusedNonceCount = 4096
-	// maxHoldTime is the wait in stageHeld at which a backlog counts as a lasting overload. It scales with the interval.
+	// maxHoldTime is the wait in stageHeld at which a backlog counts as a lasting overload, and at which a blocked
+	// payment is refused. It scales with the interval.
 	maxHoldTime = time.Second
-	// In a lasting overload, the held payments may reach the admission window divided by sheddingHoldDivisor.
+	// While a gateway sheds, its ready payments may reach the admission window divided by sheddingHoldDivisor.
 	sheddingHoldDivisor = 2
+	// maxRecoveryWait is the longest wait for the recovery of a sender while a gateway sheds.
+	maxRecoveryWait = 250 * time.Millisecond
+	// maxRecoveryCount bounds one Environment.RequestSenders.
+	maxRecoveryCount = 2048
+	// For gapDuration after a gateway has shed, or has had a payment returned, the clients' backlogs may have gaps, and
+	// move from one gateway to the next. It then orders by sender whenever its window lacks room, or minOrderedCount
+	// payments wait in the sender queues or at the leader.
+	gapDuration     = 5 * time.Second
+	minOrderedCount = 256
+	// sheddingBytes is the memory of the unsequenced payments from which a gateway sheds, and refuses the blocked ones.
+	// The rest of the budget stays free for the nonces that they wait for.
+	sheddingBytes = maxUnsequencedBytes * 3 / 4
 )
 
 var errOverloaded = fmt.Errorf("%w: the producers are overloaded", chainview.ErrUnavailable)
 
-// refusedNonces holds the nonces that were refused last, indexed by their low bits.
-type refusedNonces [refusedNonceCount]struct {
-	nonce     uint64
-	expiresAt monotime.Time
-}
-
-// getExpiry returns until when the successor of nonce is refused, or 0.
-func (r *refusedNonces) getExpiry(nonce uint64) monotime.Time {
-	if refused := r[nonce%refusedNonceCount]; refused.nonce == nonce {
-		return refused.expiresAt
-	}
-	return 0
-}
-
-func (r *refusedNonces) addNonce(nonce uint64, expiresAt monotime.Time) {
-	refused := &r[nonce%refusedNonceCount]
-	refused.nonce, refused.expiresAt = nonce, expiresAt
-}
-
-func (r *refusedNonces) forgetNonce(nonce uint64) {
-	if refused := &r[nonce%refusedNonceCount]; refused.nonce == nonce {
-		refused.expiresAt = 0
-	}
-}
-
 // admissionControl holds or refuses new payments while the producers are overloaded.
 //
-// A refusal is dear: it strands the sender's later nonces, and the resends add to the load. So it is the last resort.
+// A refusal strands the sender's later nonces, which may be at any gateway. If those reach the producers, they use up
+// the signature checks and the parking table, and are refused in turn, so the overload outlasts its load.
 //
 //  1. While the admissionWindow has no room, new payments wait in stageHeld, in arrival order. The backlog of a stall or
 //     of a burst drains from there, and no nonce is lost.
-//  2. Once one has waited maxHoldTime, the overload is lasting, and the gateway sheds load. It refuses the newest held
-//     payments, and from then on holds only a fraction of the window.
-//  3. While it sheds, it alternates between refusing all payments, until none is held, and taking all. Each sender thus
-//     loses a suffix of its nonces, and learns of that before the gateway takes payments again.
+//  2. Once one has waited maxHoldTime, or the leader's parking table has returned one, the gateway orders by sender. It
+//     recovers the sender of each new payment, and sends the payments by their distance from the sender's next nonce
+//     (senderqueue.go). Those far behind a missing nonce stay here, where they cost the producers nothing.
+//  3. Once a payment that could be sent has waited maxHoldTime, the gateway also sheds load. It keeps a fraction of the
+//     window, and refuses the payments with the greatest distances. Each sender thus loses a suffix of its nonces.
 //
-// Under a light load there is no window, and the producers' reports decide whether a payment is refused.
-//
-// Invariants: a payment that the view holds is never refused. No new payment overtakes a held one. A run of refusals
-// ends within successorWindow of the last lack of room.
+// Invariants: a payment that the view holds, or has held as accepted, is never refused. No payment overtakes a held one
+// of its sender that has arrived earlier with a lower nonce.
 type admissionControl struct {
 	*localNode
-	upstream      *upstream
-	tracker       *tracker
-	routes        *routeTable
-	refusedNonces refusedNonces
-	// sheddingUntil is limitDuration after the last refusal for lack of room. isRefusing is the phase of step 3.
-	sheddingUntil monotime.Time
-	isRefusing    bool
+	upstream *upstream
+	tracker  *tracker
+	routes   *routeTable
+	senders  senderQueues
+	// Step 2 has applied since orderedSince, and does until orderedUntil. Step 3 applies until sheddingUntil.
+	orderedSince, orderedUntil, sheddingUntil monotime.Time
+	// gapsUntil is the end of gapDuration.
+	gapsUntil monotime.Time
+	// nextReleaseAt is the earliest time of the next pass over senders.
+	nextReleaseAt monotime.Time
+	// recovering holds the payments of the RequestSenders in progress.
+	recovering []*payment
+}
+
+func newAdmissionControl(tracker *tracker, routes *routeTable) *admissionControl {
+	return &admissionControl{
+		localNode: tracker.localNode, upstream: tracker.upstream, tracker: tracker, routes: routes,
+		senders: senderQueues{byOwner: map[common.Address]*senderQueue{}},
+	}
 }
 
 // Submit takes clients' payments.
@@ -96,124 +95,250 @@ func (m *Machine) prefetchSlots(submissions []*chainview.Submission) {
 	}
 }
 
-// submitGroup admits all new payments of one response, or none. A refusal that shared its response with an admitted
-// payment would stay hidden while that payment waits for an earlier nonce, which may be the refused one.
+// submitGroup takes the calls of one response.
 func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) {
-	var refusal error
-	if !m.tracker.hasRoomForGroup(group) {
-		refusal = errTooManyInFlight
-	} else if !m.admission.admitGroup(now, group) {
-		refusal, m.tracker.overloadedUntil = errOverloaded, now+limitDuration
+	var response *sharedResponse
+	if len(group) > 1 {
+		response = new(sharedResponse)
 	}
-	first := stageQueued
-	if refusal == nil {
+	hasRoom, first := m.tracker.hasRoomForGroup(group), stageQueued
+	if hasRoom {
 		first = m.admission.selectFirstStage(now, len(group))
 	}
 	for _, submission := range group {
-		p, err := m.tracker.byHash[submission.Payment.Hash], error(nil)
-		if p != nil && !m.tracker.hasRoomForCall(p) {
-			err = errTooManyInFlight
-		} else if p == nil && refusal != nil {
-			if _, isSequenced := m.replica.FindSlot(submission.Payment.Hash); !isSequenced {
-				err = refusal
-			}
+		p, isTaken := m.tracker.byHash[submission.Payment.Hash], hasRoom
+		if p != nil {
+			isTaken = m.tracker.hasRoomForCall(p)
+		} else if !hasRoom {
+			_, isTaken = m.replica.FindSlot(submission.Payment.Hash)
 		}
-		if err != nil {
-			m.tracker.completeCall(submission, chainview.PaymentRecord{}, err)
-			continue
+		if isTaken {
+			m.tracker.addCall(p, waiter{submission, now, response}, first)
+		} else {
+			response.recordRefusal(now)
+			m.tracker.completeCall(submission, chainview.PaymentRecord{}, errTooManyInFlight)
 		}
-		if refusal != nil {
-			m.admission.refusedNonces.forgetNonce(submission.Payment.Nonce)
-		}
-		m.tracker.addCall(now, p, submission, first)
 	}
-}
-
-// admitGroup returns true, or records the refusal of the payments and returns false.
-//
-// A payment that follows a refused one costs a signature check and then waits in vain for its nonce. So
-// the gateway refuses all payments while there is no room, and for successorWindow afterwards those
-// that continue a refused run of nonces. It does not know the senders, so it may also refuse another
-// sender's payment with such a nonce.
-func (a *admissionControl) admitGroup(now monotime.Time, group []*chainview.Submission) bool {
-	expiresAt := now + successorWindow
-	if a.requestRoom(now) {
-		expiresAt = a.refusedNonces.getExpiry(group[0].Payment.Nonce - 1)
-	}
-	if now >= expiresAt {
-		for _, submission := range group {
-			a.refusedNonces.forgetNonce(submission.Payment.Nonce)
-		}
-		return true
-	}
-	for _, submission := range group {
-		a.refusedNonces.addNonce(submission.Payment.Nonce, expiresAt)
-	}
-	return false
-}
-
-// requestRoom reports whether a new payment can be sent or held.
-func (a *admissionControl) requestRoom(now monotime.Time) bool {
-	if !a.routes.isMeasuring(now) {
-		return !a.upstream.isOverloaded(now)
-	}
-	if now >= a.sheddingUntil || a.tracker.heldCount == 0 {
-		a.isRefusing = false
-	} else if a.tracker.heldCount >= a.getSheddingHoldCount() {
-		a.isRefusing = true
-	}
-	if a.isRefusing {
-		a.sheddingUntil = now + limitDuration
-	}
-	return !a.isRefusing
-}
-
-func (a *admissionControl) getSheddingHoldCount() int {
-	return int(a.routes.window.windowCount / sheddingHoldDivisor)
 }
 
 // selectFirstStage returns the stage of paymentCount admitted payments.
 func (a *admissionControl) selectFirstStage(now monotime.Time, paymentCount int) stage {
-	if a.tracker.heldCount > 0 || !a.tryEnterWindow(now, paymentCount) {
+	if a.tracker.heldCount > 0 || now < a.orderedUntil || !a.tryEnterWindow(now, paymentCount) {
 		return stageHeld
 	}
 	return stageQueued
 }
 
-// tryEnterWindow counts paymentCount payments against the window, if it has any room.
-func (a *admissionControl) tryEnterWindow(now monotime.Time, paymentCount int) bool {
-	if a.routes.isMeasuring(now) && !a.routes.window.tryAdmit(now) {
-		a.tracker.overloadedUntil = now + limitDuration
-		return false
+// tryEnterWindow counts paymentCount payments against the window, if it has any room. Under a light load there is no
+// window, and the producers' reports decide.
+func (a *admissionControl) tryEnterWindow(now monotime.Time, paymentCount int) (hasRoom bool) {
+	if a.routes.isMeasuring(now) {
+		hasRoom = a.routes.window.tryAdmit(now)
+		if !hasRoom {
+			// No Submit keeps the probes going while a long queue drains, and their end would open the window.
+			a.routes.extendProbing(now, a.genesis.Interval())
+		}
+	} else {
+		hasRoom = !a.upstream.isOverloaded(now)
 	}
-	a.routes.window.unsentCount += uint64(paymentCount)
-	return true
+	if hasRoom {
+		a.routes.window.unsentCount += uint64(paymentCount)
+	} else {
+		a.tracker.overloadedUntil = now + limitDuration
+	}
+	return hasRoom
 }
 
-// releaseHeld queues the held payments for which the window has room, and begins to shed if the others are too old.
+// releaseHeld queues the held payments for which the window has room, and refuses those that cannot stay.
 func (a *admissionControl) releaseHeld(now monotime.Time) {
 	t := a.tracker
+	if t.hasReturnedPayment {
+		t.hasReturnedPayment = false
+		a.extendOrdering(now)
+		a.gapsUntil = now + gapDuration
+	}
+	waitingCount := t.heldCount - len(t.held) - len(a.recovering) + t.countParked()
+	if now < a.gapsUntil && (now < t.overloadedUntil || waitingCount >= minOrderedCount) {
+		a.extendOrdering(now)
+	}
+	if t.heldCount > 0 && t.outsideBytes >= sheddingBytes {
+		a.extendShedding(now)
+	}
+	if now >= a.orderedUntil && a.recovering == nil {
+		a.releaseInArrivalOrder(now)
+	}
+	if now < a.orderedUntil && now >= a.nextReleaseAt {
+		a.nextReleaseAt = now + routedSubmitSpacing
+		a.requestSenders(now)
+		a.releaseByDistance(now)
+	}
+}
+
+func (a *admissionControl) extendOrdering(now monotime.Time) {
+	if now >= a.orderedUntil {
+		a.orderedSince = now
+	}
+	a.orderedUntil = now + limitDuration
+}
+
+func (a *admissionControl) extendShedding(now monotime.Time) {
+	a.extendOrdering(now)
+	a.sheddingUntil = now + limitDuration
+	a.gapsUntil = now + gapDuration
+}
+
+func (a *admissionControl) releaseInArrivalOrder(now monotime.Time) {
+	t := a.tracker
+	if len(a.senders.queues) > 0 {
+		for _, q := range a.senders.queues {
+			q.mergeArrived()
+			q.removeSuffix(now, 0, func(now monotime.Time, p *payment) { t.setStage(now, p, stageQueued) })
+		}
+		a.senders = senderQueues{byOwner: map[common.Address]*senderQueue{}}
+	}
 	for len(t.held) > 0 && (t.held[0].stage != stageHeld || a.tryEnterWindow(now, 1)) {
 		p := takeFirst(&t.held)
 		if p.stage == stageHeld {
 			t.setStage(now, p, stageQueued)
 		}
 	}
-	if len(t.held) == 0 || now-t.held[0].changedAt < a.genesis.Scale(maxHoldTime) {
+	if len(t.held) > 0 && a.isOverdue(now, t.held[0]) {
+		a.extendShedding(now)
+	}
+}
+
+func (a *admissionControl) isOverdue(now monotime.Time, p *payment) bool {
+	return now-p.changedAt >= a.genesis.Scale(maxHoldTime)
+}
+
+// requestSenders starts the recovery of the oldest payments of tracker.held. If the recoveries fall behind, it refuses
+// all that are left, which is a suffix of each sender's nonces too.
+func (a *admissionControl) requestSenders(now monotime.Time) {
+	t := a.tracker
+	if a.recovering != nil || len(t.held) == 0 {
 		return
 	}
-	a.sheddingUntil, a.isRefusing = now+limitDuration, true
-	keptCount := min(len(t.held), a.getSheddingHoldCount())
-	for _, p := range t.held[keptCount:] {
-		// A payment that a chain has held before is sent whatever the load.
-		if p.stage == stageHeld && t.recallAcceptance(p) {
-			t.setStage(now, p, stageQueued)
-		} else if p.stage == stageHeld {
-			a.refusedNonces.addNonce(p.Nonce, now+successorWindow)
-			t.finishPayment(now, p, chainview.PaymentRecord{}, errOverloaded)
+	count := min(len(t.held), maxRecoveryCount)
+	a.recovering = slices.Clone(t.held[:count])
+	clear(t.held[:count])
+	t.held = t.held[count:]
+	payments, checks := make([]chain.Payment, count), make([]chain.PaymentCheck, count)
+	for index, p := range a.recovering {
+		payments[index].Raw = p.Raw
+		checks[index].Payment = &payments[index]
+	}
+	a.environment.RequestSenders(checks)
+	if len(t.held) == 0 || t.held[0].stage != stageHeld {
+		return
+	}
+	isLate := now-max(t.held[0].changedAt, a.orderedSince) >= maxRecoveryWait
+	if isLate && (now < a.sheddingUntil || a.isOverdue(now, t.held[0])) {
+		for _, p := range t.held {
+			if p.stage == stageHeld {
+				a.refuseHeld(now, p)
+			}
+		}
+		t.held = nil
+	}
+}
+
+// HandleSenders takes the argument of Environment.RequestSenders after chain.CheckPayments.
+func (m *Machine) HandleSenders(now monotime.Time, checks []chain.PaymentCheck) {
+	a := m.admission
+	for index, p := range a.recovering {
+		switch check := checks[index]; {
+		case p.stage != stageHeld:
+		case check.Error != nil:
+			// The producers give the verdict.
+			a.tracker.setStage(now, p, stageQueued)
+		case !a.senders.add(now, check.Payment.GetNonceOwner(), p):
+			a.refuseHeld(now, p)
 		}
 	}
-	t.held = slices.Delete(t.held, keptCount, len(t.held))
+	a.recovering = nil
+}
+
+// releaseByDistance is one pass over the sender queues.
+func (a *admissionControl) releaseByDistance(now monotime.Time) {
+	t, window := a.tracker, &a.routes.window
+	head := a.replica.View().Head().Position()
+	a.senders.refresh(now, window.transitTime, func(sender common.Address) (uint64, bool) {
+		if a.isLight() {
+			return 0, false
+		}
+		account, err := a.replica.GetAccount(sender, head)
+		return account.Nonce, err == nil
+	})
+	isShedding, keptLimit := now < a.sheddingUntil, 0
+	if isShedding {
+		keptLimit = int(window.windowCount / sheddingHoldDivisor)
+		window.limitedUntil = max(window.limitedUntil, a.sheddingUntil)
+	}
+	keptCount := 0
+	a.senders.visitByDistance(func(p *payment) bool {
+		if keptCount == 0 && a.tryEnterWindow(now, 1) {
+			p.wasReordered = true
+			t.setStage(now, p, stageQueued)
+			return true
+		}
+		keptCount++
+		return keptCount <= keptLimit
+	})
+	for _, q := range a.senders.queues {
+		if isShedding && q.isReady(q.visitedCount) {
+			a.extendShedding(now)
+			q.removeSuffix(now, q.visitedCount, a.refuseHeld)
+		}
+		a.expireQueue(now, q)
+	}
+}
+
+// expireQueue refuses the blocked payments of q if they have waited too long or take too much memory. It begins to shed
+// if a ready one has waited too long.
+func (a *admissionControl) expireQueue(now monotime.Time, q *senderQueue) {
+	q.dropDeparted()
+	if q.isReady(0) && a.isOverdue(now, q.held[0].payment) {
+		a.extendShedding(now)
+	}
+	readyCount := q.countReady()
+	blockedIndex := slices.IndexFunc(q.held[readyCount:], func(held heldPayment) bool {
+		return held.payment.stage == stageHeld
+	})
+	if blockedIndex < 0 {
+		q.removeSuffix(now, readyCount, a.refuseHeld)
+		return
+	}
+	p := q.held[readyCount+blockedIndex].payment
+	if a.isOverdue(now, p) || *a.tracker.getOutsideBytes(p.isLarge) >= sheddingBytes {
+		q.removeSuffix(now, readyCount, a.refuseHeld)
+	}
+}
+
+// refuseHeld takes a payment of stageHeld. One that a chain has held before is sent whatever the load.
+func (a *admissionControl) refuseHeld(now monotime.Time, p *payment) {
+	if a.tracker.recallAcceptance(p) {
+		a.tracker.setStage(now, p, stageQueued)
+		return
+	}
+	for _, w := range p.waiters {
+		w.response.recordRefusal(now)
+	}
+	a.tracker.finishPayment(now, p, chainview.PaymentRecord{}, errOverloaded)
+}
+
+// tryHoldReturned takes p back into stageHeld if its refusal is from a full parking table, and reports whether it has.
+// A refusal of the call would open another gap. The leader keeps no copy, so p counts as never forwarded.
+func (t *tracker) tryHoldReturned(now monotime.Time, p *payment) bool {
+	isReturned := p.refusal.Code == wire.RefusalUnavailable && p.refusal.IsReturned && p.unansweredCount == 0
+	if !isReturned || p.wasReturned || t.isLight() || !p.UsesAccountNonce() {
+		return false
+	}
+	p.refusal = nil
+	p.forwardedAt = 0
+	p.wasReturned = true
+	t.hasReturnedPayment = true
+	t.setStage(now, p, stageHeld)
+	return true
 }
 
 // isOverloaded reports whether the leader is overloaded, or all followers, which share its signature checks.

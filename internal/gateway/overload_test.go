@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"fmt"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newProbedMachine returns a gateway that has a report of each producer, with producer 0 as the leader.
@@ -34,25 +31,20 @@ func newProbedMachine(isOverloaded [membership.DefaultSize]bool) *Machine {
 	return machine
 }
 
-func TestOverloadIsRefusedAtTheGateway(t *testing.T) {
+func TestReportedOverloadHoldsPaymentsAtTheGateway(t *testing.T) {
 	for name, test := range map[string]struct {
 		isOverloaded [membership.DefaultSize]bool
 		reportAge    time.Duration
-		isRefused    bool
+		isHeld       bool
 	}{
-		"the leader":     {isOverloaded: [3]bool{0: true}, isRefused: true},
-		"both followers": {isOverloaded: [3]bool{1: true, 2: true}, isRefused: true},
+		"the leader":     {isOverloaded: [3]bool{0: true}, isHeld: true},
+		"both followers": {isOverloaded: [3]bool{1: true, 2: true}, isHeld: true},
 		"one follower":   {isOverloaded: [3]bool{1: true}},
 		"an old report":  {isOverloaded: [3]bool{0: true}, reportAge: silenceTimeout},
 	} {
 		machine, now := newProbedMachine(test.isOverloaded), monotime.Origin
 		machine.Submit(now+test.reportAge, &chainview.Submission{Payment: &chain.Payment{Hash: common.Hash{1}}, Timeout: time.Second})
-		if completions := machine.TakeCompletions(); test.isRefused {
-			require.Len(t, completions, 1, name)
-			require.ErrorIs(t, completions[0].Error, chainview.ErrUnavailable, name)
-		} else {
-			require.Empty(t, completions, name)
-		}
+		require.Equal(t, test.isHeld, machine.tracker.heldCount == 1, name)
 	}
 }
 
@@ -142,72 +134,6 @@ func TestBacklogIsHeldInOrderAndNotRefused(t *testing.T) {
 	require.Equal(t, listNonces(0, 101), g.listQueuedNonces())
 }
 
-func TestLastingOverloadRefusesSuffixesInPhases(t *testing.T) {
-	const keptCount = limitedWindowCount / sheddingHoldDivisor
-	g := newLimitedGateway()
-	g.submit(t, 20)
-	g.advance(maxHoldTime)
-	require.Equal(t, listNonces(limitedWindowCount+keptCount, 20), g.submit(t, 0))
-
-	g.advance(successorWindow)
-	g.nextNonce = 100
-	g.pass(keptCount - 1)
-	require.Equal(t, []uint64{100}, g.submit(t, 1), "one payment is still held")
-
-	g.pass(1)
-	g.nextNonce = 200
-	require.Equal(t, listNonces(200+keptCount, 210), g.submit(t, 10))
-
-	g.pass(keptCount)
-	g.advance(limitDuration)
-	require.Empty(t, g.submit(t, 20), "the shedding has ended")
-}
-
-func TestPaymentsOfOneResponseAreAdmittedOrRefusedTogether(t *testing.T) {
-	g := newLimitedGateway()
-	g.submit(t, limitedWindowCount)
-	g.admission.sheddingUntil = g.now + limitDuration
-
-	admitted, refused := newGroup(0, 10, 11, 12, 13, 14, 15), newGroup(1, 20, 30)
-	g.Submit(g.now, slices.Concat(admitted, refused)...)
-	require.Equal(t, []uint64{20, 30}, g.submit(t, 0))
-
-	g.pass(limitedWindowCount)
-	g.Submit(g.now, newGroup(2, 50, 21)...)
-	require.Empty(t, g.TakeCompletions(), "nonce 21 continues a refused one, but shares its response")
-}
-
-func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {
-	machine, now := newProbedMachine([3]bool{0: true}), monotime.Origin
-	require.False(t, machine.admission.admitGroup(now, newGroup(0, 70)))
-	machine.upstream.producers[0].isOverloaded = false
-	require.False(t, machine.admission.admitGroup(now, newGroup(0, 71)))
-	require.True(t, machine.admission.admitGroup(now, newGroup(0, 5)))
-	require.True(t, machine.admission.admitGroup(now+successorWindow, newGroup(0, 72)))
-	for nonce := uint64(70); nonce <= 72; nonce++ {
-		require.True(t, machine.admission.admitGroup(now, newGroup(0, nonce)))
-	}
-}
-
-func TestRepeatedPaymentUnderOverloadStartsNoRunOfRefusals(t *testing.T) {
-	machine, now := newProbedMachine([3]bool{}), monotime.Origin
-	for index, nonce := range []uint64{70, 70, 71} {
-		machine.upstream.producers[0].isOverloaded = index == 1
-		machine.Submit(now, newGroup(0, nonce)...)
-	}
-	require.Empty(t, machine.TakeCompletions())
-}
-
-func TestRunOfRefusalsEndsOneWindowAfterTheOverload(t *testing.T) {
-	machine, start := newProbedMachine([3]bool{0: true}), monotime.Origin
-	require.False(t, machine.admission.admitGroup(start, newGroup(0, 0)))
-	machine.upstream.producers[0].isOverloaded = false
-	for nonce := range uint64(10) {
-		elapsed := time.Duration(nonce) * successorWindow / 4
-		require.Equal(t, elapsed >= successorWindow, machine.admission.admitGroup(start+elapsed, newGroup(0, nonce+1)), "after %s", elapsed)
-	}
-}
-
 func TestLargePaymentsHaveABudgetOfTheirOwn(t *testing.T) {
 	machine, now := newProbedMachine([3]bool{}), monotime.Origin
 	raw, admittedBytes := make([]byte, chain.MaxPaymentBytes), 0
@@ -218,34 +144,4 @@ func TestLargePaymentsHaveABudgetOfTheirOwn(t *testing.T) {
 	}
 	machine.Submit(now, newGroup(0, 0)...)
 	require.Empty(t, machine.TakeCompletions(), "the small payment was refused")
-}
-
-// countAdmittedBehindAGap sends one sender's nonces to gatewayCount gateways in turn, which have room for two of each five.
-// It returns the number of admitted payments that follow a refused one. Each costs a signature check, and cannot execute.
-func countAdmittedBehindAGap(gatewayCount int) (admittedCount int) {
-	var machines []*Machine
-	for range gatewayCount {
-		machines = append(machines, newProbedMachine([3]bool{}))
-	}
-	hasGap := false
-	for nonce := range 50 {
-		machine := machines[nonce%gatewayCount]
-		machine.upstream.producers[0].isOverloaded = nonce%5 >= 2
-		if !machine.admission.admitGroup(monotime.Origin+time.Duration(nonce)*time.Millisecond, newGroup(0, uint64(nonce))) {
-			hasGap = true
-		} else if hasGap {
-			admittedCount++
-		}
-	}
-	return admittedCount
-}
-
-func TestOverloadAdmitsNoPaymentBehindARefusedNonce(t *testing.T) {
-	require.Zero(t, countAdmittedBehindAGap(1))
-	knownbug.ExpectFailure(t, "crash-18", func() error {
-		if admittedCount := countAdmittedBehindAGap(12); admittedCount > 0 {
-			return fmt.Errorf("12 gateways admitted %d of 50 payments behind a refused nonce", admittedCount)
-		}
-		return nil
-	})
 }

@@ -30,6 +30,13 @@ func (t *tracker) setParkedTime(p *payment, parkedAt monotime.Time) {
 	}
 }
 
+func (t *tracker) countParked() (parkedCount int) {
+	for _, count := range t.parkedCounts {
+		parkedCount += count
+	}
+	return parkedCount
+}
+
 // isParked reports whether p is known to wait at p.leader.
 func (p *payment) isParked(now monotime.Time) bool {
 	return p.parkedAt != 0 && now-p.parkedAt < parkingReportLifetime

@@ -117,7 +117,8 @@ func TestStreamPrefersABrokerToAFollowerAndAFollowerToTheLeader(t *testing.T) {
 
 func addTestCall(payments *tracker, identifier byte) *payment {
 	content := &chain.Payment{Raw: []byte{identifier}, Hash: common.Hash{identifier}}
-	payments.addCall(monotime.Origin, payments.byHash[content.Hash], &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: time.Second}, stageQueued)
+	submission := &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: time.Second}
+	payments.addCall(payments.byHash[content.Hash], waiter{Submission: submission, startedAt: monotime.Origin}, stageQueued)
 	return payments.byHash[content.Hash]
 }
 

@@ -35,7 +35,7 @@ var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this
 type stage uint8
 
 const (
-	// stageHeld is a new payment that waits for room in the admissionWindow.
+	// stageHeld is a new payment that waits for room in the admissionWindow, or for its sender's earlier nonces.
 	stageHeld stage = iota
 	// stageBuffered is a large payment that waits for room in the largeWindow.
 	stageBuffered
@@ -59,6 +59,8 @@ const (
 type waiter struct {
 	*chainview.Submission
 	startedAt monotime.Time
+	// response is nil unless the call shares it with others.
+	response *sharedResponse
 }
 
 func (w waiter) getDeadline() monotime.Time { return w.startedAt + w.Timeout }
@@ -112,6 +114,10 @@ type payment struct {
 	uncertainLookupCount uint8
 	// wasShed is set if the refusal at refusedAt was for overload.
 	wasShed bool
+	// wasReturned is set once a full parking table has returned the payment. A second time, its calls are refused.
+	wasReturned bool
+	// wasReordered is set if the payment has left a sender queue, and so may have overtaken the payment that funds it.
+	wasReordered bool
 	// hasFailedRoute is set if the route of the newest copy has failed since. suspicionCount counts the copies of resendSuspected.
 	hasFailedRoute bool
 	suspicionCount uint8
@@ -174,7 +180,10 @@ type tracker struct {
 	active []*payment
 	// heldCount is the number of payments of stageHeld.
 	heldCount int
-	// held, queued, refused, lookups and displaced hold the payments of those stages.
+	// hasReturnedPayment is set by tryHoldReturned, until the admission control has seen it.
+	hasReturnedPayment bool
+	// held, queued, refused, lookups and displaced hold the payments of those stages. The admission control moves
+	// payments from held to its sender queues.
 	held, queued, refused, lookups, displaced []*payment
 	// confirming holds the payments of stageInChain that have waiters, and awaitingFinality the others.
 	awaitingFinality, confirming []*payment
@@ -237,8 +246,9 @@ func (t *tracker) getOutsideBytes(isLarge bool) *int {
 	return &t.outsideBytes
 }
 
-// addCall makes submission wait for p. If p is nil, it starts to track the payment at stage first.
-func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.Submission, first stage) {
+// addCall makes call wait for p. If p is nil, it starts to track the payment at stage first.
+func (t *tracker) addCall(p *payment, call waiter, first stage) {
+	now, submission := call.startedAt, call.Submission
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
 		if submission.DelegatedOrigin != nil {
@@ -250,7 +260,6 @@ func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.S
 			t.dependencies.add(p)
 		}
 	}
-	call := waiter{submission, now}
 	p.parkUntil = max(p.parkUntil, call.getParkingDeadline())
 	p.waiters = append(p.waiters, call)
 	t.activateTimers(p)

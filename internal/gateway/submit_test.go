@@ -36,7 +36,8 @@ var lossSigns = map[string]func(monotime.Time, *Machine, *payment){
 // sendThroughFollower gives a payment to m, and records that it went to leader 0 through producer 1.
 func sendThroughFollower(now monotime.Time, m *Machine, hash common.Hash) *payment {
 	if m.tracker.byHash[hash] == nil {
-		m.tracker.addCall(now, nil, &chainview.Submission{Payment: &chain.Payment{Raw: []byte{1}, Hash: hash}, Timeout: time.Minute}, stageQueued)
+		submission := &chainview.Submission{Payment: &chain.Payment{Raw: []byte{1}, Hash: hash}, Timeout: time.Minute}
+		m.tracker.addCall(nil, waiter{Submission: submission, startedAt: now}, stageQueued)
 		m.tracker.byHash[hash].forwardedAt = now
 	}
 	p := m.tracker.byHash[hash]

@@ -33,6 +33,9 @@ func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 		if p.wasStored {
 			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
 		}
+		if w.response.isOverdue(now) && (p.stage == stageHeld || p.isParked(now)) {
+			return true
+		}
 		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
 		if p.stage == stageHeld || p.stage == stageBuffered {
 			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))

@@ -146,10 +146,6 @@ func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
 	s.refuse(request, wire.Refusal{Code: wire.RefusalUnavailable, Message: message})
 }
 
-func (s *Sequencer) refuseEvicted(request *Request, message string) {
-	s.refuse(request, wire.Refusal{Code: wire.RefusalUnavailable, Message: message, IsEviction: true})
-}
-
 func (s *Sequencer) refuse(request *Request, refusal wire.Refusal) {
 	refusal.Hash, refusal.AttemptID, refusal.MergedCount = request.Payment.Hash, request.AttemptID, request.MergedCount
 	s.refused = append(s.refused, Refused{request, refusal})
@@ -237,7 +233,10 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 		return 0
 	}
 	for _, evicted := range s.parking.resumeExpired(now, &s.inbox) {
-		s.refuseEvicted(evicted, "payments of this sender time out behind a nonce gap; send all of them again, in nonce order")
+		s.refuse(evicted, wire.Refusal{
+			Code: wire.RefusalUnavailable, IsEviction: true,
+			Message: "payments of this sender time out behind a nonce gap; send all of them again, in nonce order",
+		})
 	}
 	s.reported = s.parking.appendReported(now, s.reported)
 	header, previousBytes := s.getDraftHeader(), s.block.byteCount
@@ -334,7 +333,10 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[payment.GetNonceOwner()].activeAt) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
 		if evicted := s.parking.add(request); evicted != nil {
-			s.refuseEvicted(evicted, "too many payments wait for an earlier nonce or for funds")
+			s.refuse(evicted, wire.Refusal{
+				Code: wire.RefusalUnavailable, Message: "too many payments wait for an earlier nonce or for funds",
+				IsEviction: true, IsReturned: !evicted.lacksFunds && !evicted.isUnknownSender,
+			})
 		}
 		return false
 	}

@@ -272,6 +272,9 @@ type Refusal struct {
 	IsEviction bool `proto:"10"`
 	// ValidBefore is set if the payment has expired. The verdict holds only once a final block has that timestamp.
 	ValidBefore uint64 `proto:"11"`
+	// IsReturned is set on an eviction from a full parking table, if the payment lacks only an earlier nonce. Its origin
+	// may then hold it and send it again.
+	IsReturned bool `proto:"12"`
 }
 
 // Refusals carries refusals back to the origin of the payments.

@@ -97,6 +97,9 @@ type cluster struct {
 	configuration *configurationRecord
 	// onElection holds faults that wait for the next proposal or handover.
 	onElection []func()
+	// reportsOverload makes every producer report a standing queue. recoveredSenderCount counts the gateways' recoveries.
+	reportsOverload      bool
+	recoveredSenderCount int
 
 	violation *Violation
 	// digest depends on the time and the order of all events.

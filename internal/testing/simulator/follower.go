@@ -141,5 +141,14 @@ func (f *follower) RequestFinalBlock(number uint64) {
 	f.process.post(c.fsyncDuration, func(now monotime.Time) { f.machine.HandleFinalBlock(now, c.history.blocks[number]) })
 }
 
+// RequestSenders implements gateway.Environment.
+func (f *follower) RequestSenders(checks []chain.PaymentCheck) {
+	f.node.cluster.recoveredSenderCount += len(checks)
+	for _, check := range checks {
+		*check.Payment = *f.node.cluster.clients.byHash[chain.ComputeKeccak(check.Payment.Raw)].Payment
+	}
+	f.process.post(localDelay, func(now monotime.Time) { f.machine.HandleSenders(now, checks) })
+}
+
 // GetOldestHeight implements gateway.Environment. The model of the archive prunes nothing.
 func (*follower) GetOldestHeight() uint64 { return 0 }

@@ -189,7 +189,7 @@ func (s *sealer) IsArchiveFull() bool {
 }
 
 // IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.
-func (*sealer) IsVerifierOverloaded(wire.NodeID) bool { return false }
+func (s *sealer) IsVerifierOverloaded(wire.NodeID) bool { return s.cluster.reportsOverload }
 
 // GetVerifierStallDuration implements producer.Environment.
 func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }

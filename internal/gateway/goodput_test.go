@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
+	t.Parallel()
+	const capacity, surgeSeconds, minGoodputPercent = 10_000, 3, 90
+	for name, clients := range map[string]modelLoad{
+		"one gateway":       {batchSize: 1, zipf: 1.1},
+		"spread":            {batchSize: 1, zipf: 1.1, isSpread: true},
+		"spread in batches": {batchSize: 20, zipf: 1.1, isSpread: true},
+	} {
+		for _, factor := range []int{2, 4} {
+			t.Run(fmt.Sprintf("%s at %d times the capacity", name, factor), func(t *testing.T) {
+				t.Parallel()
+				load := clients
+				load.capacity, load.gatewayCount, load.baseRate = capacity, 4, capacity/5
+				load.surgeRate, load.callRate = factor*capacity, factor*capacity
+				load.surgeStart, load.surgeEnd = time.Second, (1+surgeSeconds)*time.Second
+				// At the least goodput, the backlog has gone after busySeconds.
+				drainRate := capacity*minGoodputPercent/100 - load.baseRate
+				busySeconds := 1 + surgeSeconds*(load.surgeRate-load.baseRate)/drainRate
+				load.duration = time.Duration(1+busySeconds+3) * time.Second
+				seconds := runClusterModel(load)
+				t.Logf("%+v", seconds)
+
+				confirmedCount, fullSeconds := 0, surgeSeconds*(load.surgeRate-load.baseRate)/(capacity-load.baseRate)
+				for _, second := range seconds[1 : 1+fullSeconds] {
+					confirmedCount += second.confirmedCount
+				}
+				require.GreaterOrEqual(t, confirmedCount/fullSeconds, capacity*minGoodputPercent/100)
+				last := seconds[len(seconds)-1]
+				require.Equal(t, load.baseRate, last.confirmedCount)
+				require.Less(t, last.worstLatency, 50*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestStallDrainsWithoutARefusalOrARecovery(t *testing.T) {
+	t.Parallel()
+	for _, second := range runClusterModel(modelLoad{
+		capacity: 20_000, gatewayCount: 4, baseRate: 16_000, callRate: 32_000, batchSize: 20, zipf: 1.1, isSpread: true,
+		surgeStart: 2 * time.Second, stallDuration: 300 * time.Millisecond, duration: 5 * time.Second,
+	}) {
+		require.Zero(t, second.failedCount)
+		require.Zero(t, second.recoveryCount)
+	}
+}
+
+// The successors of the late Submit exceed the leader's parking table for one sender.
+func TestLateSubmitOfAFastSenderCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	const rate = 100_000
+	seconds := runClusterModel(modelLoad{
+		capacity: 2 * rate, gatewayCount: 1, baseRate: rate, callRate: 2 * rate, batchSize: 1, isOneSender: true,
+		surgeStart: 500 * time.Millisecond, reorderDelay: 200 * time.Millisecond, duration: 2 * time.Second,
+	})
+	require.Zero(t, seconds[0].failedCount+seconds[1].failedCount)
+	require.InEpsilon(t, 2*rate, seconds[0].confirmedCount+seconds[1].confirmedCount, 0.02)
+}

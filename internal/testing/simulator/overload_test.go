@@ -1,0 +1,35 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The gateways have room for payments only now and then, so they order by sender and shed while the leader is lost.
+func TestOverloadWithALostLeaderBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := newScenario(t, seed, func(parameters *settings) {
+			parameters.hasLightGateways = seed%2 == 1
+			parameters.hasPaymentTypes = seed%3 == 2
+		})
+		s.reportsOverload = true
+		s.advance(1500 * millisecond)
+		restart := s.findLeader().stop()
+		for range 15 {
+			s.reportsOverload = !s.reportsOverload
+			s.advance(s.drawDuration(50*millisecond, 300*millisecond))
+		}
+		restart()
+		require.Positive(t, s.recoveredSenderCount)
+
+		s.advance(2 * time.Second)
+		recoveredCount := s.recoveredSenderCount
+		s.waitForPreconfirmation(100 * millisecond)
+		s.advance(time.Second)
+		require.Equal(t, recoveredCount, s.recoveredSenderCount, "seed %d", seed)
+		s.end()
+	}
+}

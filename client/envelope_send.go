@@ -95,7 +95,7 @@ func (c *Client) repeatEnvelope(ctx context.Context, signed *SignedEnvelope) Res
 		case ctx.Err() == nil:
 			lastError = attempt.err
 		}
-		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+		if ctxtime.Sleep(ctx, computeResendDelay(failureCount, attempt.err)) != nil {
 			return newOpenResult(signed, describeCancellation(ctx, lastError))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -94,6 +95,8 @@ func getCode(err error) int {
 type errorData struct {
 	// Limit is the name of the limit that refused the call.
 	Limit string
+	// RetryAfterMilliseconds is the least pause before a payment that was refused for overload is sent again.
+	RetryAfterMilliseconds uint16
 	// NeedsToken is set if a poll was refused for a missing or expired token.
 	NeedsToken bool
 	// PrunedMatch is where a producer's index of the pruned blocks has the prefix of the payment's hash.
@@ -109,6 +112,11 @@ func getErrorData(err error) errorData {
 		}
 	}
 	return errorData{}
+}
+
+// computeResendDelay is computeRetryDelay plus the pause that the refusal err asks for.
+func computeResendDelay(failureCount int, err error) time.Duration {
+	return computeRetryDelay(failureCount) + time.Duration(getErrorData(err).RetryAfterMilliseconds)*time.Millisecond
 }
 
 // isDefinite reports whether every gateway would give the same refusal.

@@ -78,15 +78,17 @@ func (w *Wallet) runSender() {
 			continue
 		}
 		var retries, unconfirmed []*PendingPayment
+		var retryError error
 		for index, result := range w.client.attemptSend(w.ctx, transactions) {
 			switch payment := payments[index]; w.handleResult(payment, result) {
 			case actionRetry:
 				retries = append(retries, payment)
+				retryError = result.err
 			case actionConfirm:
 				unconfirmed = append(unconfirmed, payment)
 			}
 		}
-		w.updateBackoff(len(retries) < len(payments), len(retries) > 0)
+		w.updateBackoff(len(retries) < len(payments), retryError)
 		w.enqueue(retries...)
 		if len(unconfirmed) > 0 {
 			w.senders.Go(func() { w.confirmRefusals(unconfirmed) })
@@ -96,14 +98,14 @@ func (w *Wallet) runSender() {
 
 // updateBackoff pauses all senders after a failure, so that the retries leave together and in nonce
 // order. Failures within one pause count once.
-func (w *Wallet) updateBackoff(hasProgress, hasFailure bool) {
+func (w *Wallet) updateBackoff(hasProgress bool, failure error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if hasProgress {
 		w.mu.failureCount = 0
 	}
-	if now := time.Now(); hasFailure && now.After(w.mu.resumeTime) {
-		w.mu.resumeTime = now.Add(computeRetryDelay(w.mu.failureCount))
+	if now := time.Now(); failure != nil && now.After(w.mu.resumeTime) {
+		w.mu.resumeTime = now.Add(computeResendDelay(w.mu.failureCount, failure))
 		w.mu.failureCount++
 	}
 }

@@ -96,7 +96,7 @@ func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction
 		if ctx.Err() == nil || isDefinite(result.err) {
 			lastError = result.err
 		}
-		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+		if ctxtime.Sleep(ctx, computeResendDelay(failureCount, result.err)) != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, transaction.Hash(), describeCancellation(ctx, lastError))
 		}
 	}

@@ -191,6 +191,30 @@ func TestStoredTransactionIsResolvedAfterClose(t *testing.T) {
 	assert.EqualValues(t, 3, cluster.getMerchantBalance())
 }
 
+func TestResendWaitsAsLongAsTheRefusalAsks(t *testing.T) {
+	const retryAfter = 300 * time.Millisecond
+	cluster := newFakeCluster()
+	var attemptTimes []time.Time
+	cluster.intercept = func(*chain.Payment) error {
+		attemptTimes = append(attemptTimes, time.Now())
+		if len(attemptTimes)%2 == 0 {
+			return nil
+		}
+		data := map[string]int64{"retryAfterMilliseconds": retryAfter.Milliseconds()}
+		return nodeError{client.CodeUnavailable, "overloaded", data}
+	}
+	connection, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	_, err := submit(t, wallet, big.NewInt(1)).Wait(newContext(t))
+	require.NoError(t, err)
+	transaction := new(types.Transaction)
+	require.NoError(t, transaction.UnmarshalBinary(network.SignPayment(1, 0, merchant, 1, nil).Raw))
+	_, err = connection.SendAndWait(newContext(t), transaction)
+	require.NoError(t, err)
+	require.Len(t, attemptTimes, 4)
+	assert.GreaterOrEqual(t, attemptTimes[1].Sub(attemptTimes[0]), retryAfter)
+	assert.GreaterOrEqual(t, attemptTimes[3].Sub(attemptTimes[2]), retryAfter)
+}
+
 func TestFailoverSkipsAGatewayThatTimedOut(t *testing.T) {
 	cluster := newFakeCluster()
 	refusalCount := 0

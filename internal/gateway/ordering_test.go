@@ -81,7 +81,7 @@ func TestSheddingKeepsTheLowestNoncesAndRefusesSuffixes(t *testing.T) {
 
 	// Half a window stays: three next nonces, and one successor. The blocked payments have waited maxHoldTime.
 	require.Equal(t, map[paymentID]error{
-		{1, 2}: errOverloaded, {2, 1}: errOverloaded, {2, 2}: errOverloaded, {3, 9}: errOverloaded,
+		{1, 2}: chainview.ErrOverloaded, {2, 1}: chainview.ErrOverloaded, {2, 2}: chainview.ErrOverloaded, {3, 9}: chainview.ErrOverloaded,
 	}, g.runOrdering(3*stepPeriod))
 	g.admission.routes.window.unsentCount = 0
 	require.Empty(t, g.runOrdering(stepPeriod))
@@ -161,7 +161,7 @@ func TestRefusalIsNotHiddenByTheOtherCallsOfItsResponse(t *testing.T) {
 	})
 	g.tracker.resolveRefusals(g.now)
 	require.Len(t, g.runOrdering(maxHiddenRefusalTime-stepPeriod), 1)
-	expected := map[paymentID]error{parked: chainview.ErrOutcomeUnknown, held: errOverloaded}
+	expected := map[paymentID]error{parked: chainview.ErrOutcomeUnknown, held: chainview.ErrOverloaded}
 	require.Equal(t, expected, g.runOrdering(3*stepPeriod))
 }
 

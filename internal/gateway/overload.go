@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -32,8 +31,6 @@ const (
 	// The rest of the budget stays free for the nonces that they wait for.
 	sheddingBytes = maxUnsequencedBytes * 3 / 4
 )
-
-var errOverloaded = fmt.Errorf("%w: the producers are overloaded", chainview.ErrUnavailable)
 
 // admissionControl holds or refuses new payments while the producers are overloaded.
 //
@@ -323,7 +320,7 @@ func (a *admissionControl) refuseHeld(now monotime.Time, p *payment) {
 	for _, w := range p.waiters {
 		w.response.recordRefusal(now)
 	}
-	a.tracker.finishPayment(now, p, chainview.PaymentRecord{}, errOverloaded)
+	a.tracker.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrOverloaded)
 }
 
 // tryHoldReturned takes p back into stageHeld if its refusal is from a full parking table, and reports whether it has.

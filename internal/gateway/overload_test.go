@@ -84,7 +84,7 @@ func (g *limitedGateway) submit(t *testing.T, count int) (refused []uint64) {
 	}
 	g.admission.releaseHeld(g.now)
 	for _, completion := range g.TakeCompletions() {
-		require.ErrorIs(t, completion.Error, errOverloaded)
+		require.ErrorIs(t, completion.Error, chainview.ErrOverloaded)
 		refused = append(refused, completion.Submission.Payment.Nonce)
 	}
 	return refused

@@ -72,7 +72,7 @@ func (t *tracker) endCalls(now monotime.Time, p *payment, matches func(waiter) b
 		case p.isForwarded():
 			err = chainview.ErrOutcomeUnknown
 		case p.stage == stageHeld && t.getBufferStallTime(now, p) >= now:
-			err = errOverloaded
+			err = chainview.ErrOverloaded
 		case p.isLarge && t.getBufferStallTime(now, p) >= now:
 			err = errLargeBacklog
 		default:

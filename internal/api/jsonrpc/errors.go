@@ -37,6 +37,14 @@ type Error struct {
 	Data    any    `json:"data,omitempty"`
 	// DataIfRetried replaces Data if the refusal of a payment becomes CodeOutcomeUnknown behind a balancer.
 	DataIfRetried any `json:"-"`
+	// encoded is set by Preencode.
+	encoded []byte
+}
+
+// Preencode returns e with its encoding stored, for an error that many calls get. A copy may change only DataIfRetried.
+func (e Error) Preencode() Error {
+	e.encoded = e.encode()
+	return e
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -60,6 +68,9 @@ func convertError(err error) *Error {
 
 // encode truncates a message that quotes a long parameter, because an error needs no room in the response budget.
 func (e *Error) encode() []byte {
+	if e.encoded != nil {
+		return e.encoded
+	}
 	truncated := *e
 	for maxBytes := batchResultBytes; ; maxBytes /= 2 {
 		if len(e.Message) > maxBytes {

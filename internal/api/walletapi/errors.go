@@ -14,6 +14,14 @@ import (
 // codeNonceGap is from EIP-7966.
 const codeNonceGap = 6
 
+// overloadRetryMilliseconds is about the time in which a gateway that sheds load serves all that it has kept.
+const overloadRetryMilliseconds = 100
+
+var overloadRefusal = jsonrpc.Error{
+	Code: jsonrpc.CodeUnavailable, Message: chainview.ErrOverloaded.Error(),
+	Data: map[string]int{"retryAfterMilliseconds": overloadRetryMilliseconds},
+}.Preencode()
+
 // withReadErrors returns handler with the backend's errors converted to those of the API.
 func withReadErrors(handler jsonrpc.Handler) jsonrpc.Handler {
 	return func(call *jsonrpc.Call) ([]byte, error) {
@@ -59,6 +67,10 @@ func convertRefusal(invalid *chainview.InvalidPaymentError, isSync bool) *jsonrp
 // convertSubmitError never reports "not taken" unless the backend said so.
 func convertSubmitError(err error, hash common.Hash) error {
 	switch {
+	case errors.Is(err, chainview.ErrOverloaded):
+		refusal := overloadRefusal
+		refusal.DataIfRetried = hash
+		return &refusal
 	case errors.Is(err, chainview.ErrPruned):
 		return convertReadError(err)
 	case errors.Is(err, chainview.ErrNotConfirmed):

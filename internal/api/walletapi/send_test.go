@@ -92,6 +92,7 @@ func TestSendErrors(t *testing.T) {
 		{methodSendSync, &chainview.InvalidPaymentError{Message: "nonce too low"}, jsonrpc.CodeInvalidInput, nil},
 		{methodSendSync, fmt.Errorf("%w: 5s", chainview.ErrNotConfirmed), jsonrpc.CodeNotConfirmed, payment.Hash.Hex()},
 		{methodSend, fmt.Errorf("%w: overload", chainview.ErrUnavailable), jsonrpc.CodeUnavailable, nil},
+		{methodSend, chainview.ErrOverloaded, jsonrpc.CodeUnavailable, map[string]any{"retryAfterMilliseconds": 100.0}},
 		{methodSend, chainview.ErrOutcomeUnknown, jsonrpc.CodeOutcomeUnknown, payment.Hash.Hex()},
 		{methodSend, errors.New("unexpected"), jsonrpc.CodeOutcomeUnknown, payment.Hash.Hex()},
 	} {

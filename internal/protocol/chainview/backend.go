@@ -3,6 +3,7 @@ package chainview
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +19,8 @@ import (
 var (
 	// ErrUnavailable means "not taken, try again or elsewhere": overload, a stale view, no producer in reach.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded is the ErrUnavailable of a gateway that sheds load.
+	ErrOverloaded = fmt.Errorf("%w: the producers are overloaded", ErrUnavailable)
 	// ErrOutcomeUnknown means that a payment was forwarded and got no answer in time.
 	ErrOutcomeUnknown = errors.New("outcome unknown, send the same bytes again")
 	// ErrNotConfirmed means that a payment is accepted, but neither preconfirmed nor final in time.

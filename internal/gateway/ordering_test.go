@@ -81,7 +81,8 @@ func TestSheddingKeepsTheLowestNoncesAndRefusesSuffixes(t *testing.T) {
 
 	// Half a window stays: three next nonces, and one successor. The blocked payments have waited maxHoldTime.
 	require.Equal(t, map[paymentID]error{
-		{1, 2}: chainview.ErrOverloaded, {2, 1}: chainview.ErrOverloaded, {2, 2}: chainview.ErrOverloaded, {3, 9}: chainview.ErrOverloaded,
+		{1, 2}: chainview.ErrOverloaded, {2, 1}: chainview.ErrOverloaded,
+		{2, 2}: chainview.ErrOverloaded, {3, 9}: chainview.ErrOverloaded,
 	}, g.runOrdering(3*stepPeriod))
 	g.admission.routes.window.unsentCount = 0
 	require.Empty(t, g.runOrdering(stepPeriod))
@@ -149,7 +150,8 @@ func TestLackOfFundsIsNoVerdictOnAReorderedPayment(t *testing.T) {
 
 func TestRefusalIsNotHiddenByTheOtherCallsOfItsResponse(t *testing.T) {
 	g := newLimitedGateway()
-	parked, refused, held, sent, other := paymentID{1, 1}, paymentID{2, 0}, paymentID{3, 9}, paymentID{4, 0}, paymentID{5, 1}
+	parked, refused, held := paymentID{1, 1}, paymentID{2, 0}, paymentID{3, 9}
+	sent, other := paymentID{4, 0}, paymentID{5, 1}
 	g.admission.extendShedding(g.now)
 	g.Submit(g.now, newOrderedSubmission(parked, 0), newOrderedSubmission(refused, 0), newOrderedSubmission(held, 0),
 		newOrderedSubmission(sent, 0), newOrderedSubmission(other, 1))

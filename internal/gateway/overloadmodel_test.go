@@ -47,7 +47,7 @@ type modelLoad struct {
 	// The rate is surgeRate from surgeStart to surgeEnd, and otherwise baseRate. All calls together may reach callRate.
 	baseRate, surgeRate, callRate  int
 	surgeStart, surgeEnd, duration time.Duration
-	// With isSpread, each response goes to the next gateway. Otherwise a wallet changes its gateway only after a failure.
+	// With isSpread, each response goes to the next gateway. Otherwise only a failure changes the gateway.
 	isSpread  bool
 	batchSize int
 	// zipf is the exponent of the senders' distribution. With 0 they are uniform, and with isOneSender all the same.
@@ -290,10 +290,12 @@ func (m *clusterModel) handleAnswer(g *modelGateway, p *modelPayment, err error)
 }
 
 func (m *clusterModel) stepGateway(g *modelGateway, final *chain.Entry) {
-	g.HandleMessage(m.now, modelLeader, &wire.ProducerReport{Nonce: uint64(m.now), Confirmed: true, Heartbeat: &wire.Heartbeat{
+	heartbeat := &wire.Heartbeat{
 		Counter: uint64(m.now), Live: true, Final: final.Position(), Sealed: final.Position(),
 		Epoch: m.committed.Epoch, Tip: m.committed, Committed: m.committed,
-	}})
+	}
+	report := &wire.ProducerReport{Nonce: uint64(m.now), Confirmed: true, Heartbeat: heartbeat}
+	g.HandleMessage(m.now, modelLeader, report)
 	if checks := g.checks; checks != nil {
 		g.checks = nil
 		for _, check := range checks {

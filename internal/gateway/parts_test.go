@@ -118,7 +118,8 @@ func TestStreamPrefersABrokerToAFollowerAndAFollowerToTheLeader(t *testing.T) {
 func addTestCall(payments *tracker, identifier byte) *payment {
 	content := &chain.Payment{Raw: []byte{identifier}, Hash: common.Hash{identifier}}
 	submission := &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: time.Second}
-	payments.addCall(payments.byHash[content.Hash], waiter{Submission: submission, startedAt: monotime.Origin}, stageQueued)
+	call := waiter{Submission: submission, startedAt: monotime.Origin}
+	payments.addCall(payments.byHash[content.Hash], call, stageQueued)
 	return payments.byHash[content.Hash]
 }
 

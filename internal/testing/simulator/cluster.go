@@ -97,8 +97,9 @@ type cluster struct {
 	configuration *configurationRecord
 	// onElection holds faults that wait for the next proposal or handover.
 	onElection []func()
-	// reportsOverload makes every producer report a standing queue. recoveredSenderCount counts the gateways' recoveries.
-	reportsOverload      bool
+	// reportsOverload makes every producer report a standing queue.
+	reportsOverload bool
+	// recoveredSenderCount counts the senders that gateways have recovered.
 	recoveredSenderCount int
 
 	violation *Violation

@@ -167,7 +167,7 @@ func TestRefusalIsNotHiddenByTheOtherCallsOfItsResponse(t *testing.T) {
 	require.Equal(t, expected, g.runOrdering(3*stepPeriod))
 }
 
-func TestPaymentsAreRefusedIfTheirRecoveryFallsBehind(t *testing.T) {
+func TestHighestNoncesAreRefusedIfTheRecoveriesFallBehind(t *testing.T) {
 	g := newLimitedGateway()
 	inbox := g.environment.(*leaderInbox)
 	g.admission.extendShedding(g.now)
@@ -181,7 +181,11 @@ func TestPaymentsAreRefusedIfTheirRecoveryFallsBehind(t *testing.T) {
 	g.HandleSenders(g.now, inbox.checks)
 	g.advance(stepPeriod)
 	require.Len(t, inbox.checks, maxRecoveryCount)
-	require.Len(t, g.TakeCompletions(), 3)
+	completions := g.TakeCompletions()
+	require.Len(t, completions, 3)
+	for _, completion := range completions {
+		require.EqualValues(t, 255, completion.Submission.Payment.Nonce)
+	}
 }
 
 // queueFixture is one sender's queue, whose nonce in the view is nextNonce, or unknown if that is nil.

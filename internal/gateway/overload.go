@@ -18,8 +18,8 @@ const (
 	maxHoldTime = time.Second
 	// While a gateway sheds, its ready payments may reach the admission window divided by sheddingHoldDivisor.
 	sheddingHoldDivisor = 2
-	// maxRecoveryWait is the longest wait for the recovery of a sender while a gateway sheds.
-	maxRecoveryWait = 250 * time.Millisecond
+	// maxRecoveryWait is the work of recovering senders that a gateway keeps while it sheds.
+	maxRecoveryWait = 100 * time.Millisecond
 	// maxRecoveryCount bounds one Environment.RequestSenders.
 	maxRecoveryCount = 2048
 	// For gapDuration after a gateway has shed, or has had a payment returned, the clients' backlogs may have gaps, and
@@ -27,6 +27,9 @@ const (
 	// payments wait in the sender queues or at the leader.
 	gapDuration     = 5 * time.Second
 	minOrderedCount = 256
+	// From minGapBacklogCount held payments on, a refusal of blocked ones starts gapDuration again. A smaller backlog is
+	// left to the leader's parking table, whose longer wait lets the payments of a sender meet that retries each alone.
+	minGapBacklogCount = 4096
 	// sheddingBytes is the memory of the unsequenced payments from which a gateway sheds, and refuses the blocked ones.
 	// The rest of the budget stays free for the nonces that they wait for.
 	sheddingBytes = maxUnsequencedBytes * 3 / 4
@@ -53,14 +56,17 @@ type admissionControl struct {
 	tracker  *tracker
 	routes   *routeTable
 	senders  senderQueues
-	// Step 2 has applied since orderedSince, and does until orderedUntil. Step 3 applies until sheddingUntil.
-	orderedSince, orderedUntil, sheddingUntil monotime.Time
+	// Step 2 applies until orderedUntil, and step 3 until sheddingUntil.
+	orderedUntil, sheddingUntil monotime.Time
 	// gapsUntil is the end of gapDuration.
 	gapsUntil monotime.Time
 	// nextReleaseAt is the earliest time of the next pass over senders.
 	nextReleaseAt monotime.Time
 	// recovering holds the payments of the RequestSenders in progress.
 	recovering []*payment
+	// recoveryCount payments have been recovered since trimmedAt.
+	recoveryCount int
+	trimmedAt     monotime.Time
 }
 
 func newAdmissionControl(tracker *tracker, routes *routeTable) *admissionControl {
@@ -173,7 +179,8 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 
 func (a *admissionControl) extendOrdering(now monotime.Time) {
 	if now >= a.orderedUntil {
-		a.orderedSince = now
+		a.trimmedAt = now
+		a.recoveryCount = 0
 	}
 	a.orderedUntil = now + limitDuration
 }
@@ -208,15 +215,19 @@ func (a *admissionControl) isOverdue(now monotime.Time, p *payment) bool {
 	return now-p.changedAt >= a.genesis.Scale(maxHoldTime)
 }
 
-// requestSenders starts the recovery of the oldest payments of tracker.held. If the recoveries fall behind, it refuses
-// all that are left, which is a suffix of each sender's nonces too.
+// requestSenders starts the recovery of the first payments of tracker.held.
 func (a *admissionControl) requestSenders(now monotime.Time) {
 	t := a.tracker
-	if a.recovering != nil || len(t.held) == 0 {
+	if a.recovering != nil {
 		return
 	}
+	a.trimUnrecovered(now)
 	count := min(len(t.held), maxRecoveryCount)
+	if count == 0 {
+		return
+	}
 	a.recovering = slices.Clone(t.held[:count])
+	a.recoveryCount += count
 	clear(t.held[:count])
 	t.held = t.held[count:]
 	payments, checks := make([]chain.Payment, count), make([]chain.PaymentCheck, count)
@@ -225,17 +236,37 @@ func (a *admissionControl) requestSenders(now monotime.Time) {
 		checks[index].Payment = &payments[index]
 	}
 	a.environment.RequestSenders(checks)
-	if len(t.held) == 0 || t.held[0].stage != stageHeld {
+}
+
+// trimUnrecovered sheds load if the recoveries fall behind. Once per maxRecoveryWait, it keeps as many payments as were
+// recovered in that time, and refuses those with the highest nonces. That too takes a suffix of each sender's nonces.
+// The arrival order would not: a resent nonce arrives after its successors.
+func (a *admissionControl) trimUnrecovered(now monotime.Time) {
+	t := a.tracker
+	if now-a.trimmedAt < maxRecoveryWait {
 		return
 	}
-	isLate := now-max(t.held[0].changedAt, a.orderedSince) >= maxRecoveryWait
-	if isLate && (now < a.sheddingUntil || a.isOverdue(now, t.held[0])) {
-		for _, p := range t.held {
-			if p.stage == stageHeld {
-				a.refuseHeld(now, p)
-			}
+	keptCount := max(a.recoveryCount, maxRecoveryCount)
+	a.trimmedAt = now
+	a.recoveryCount = 0
+	t.held = slices.DeleteFunc(t.held, func(p *payment) bool { return p.stage != stageHeld })
+	hasShedRecently := a.sheddingUntil != 0 && now < a.sheddingUntil+gapDuration
+	if len(t.held) <= keptCount || !hasShedRecently && !a.isOverdue(now, t.held[0]) {
+		return
+	}
+	a.extendShedding(now)
+	sorted := make([]heldPayment, len(t.held))
+	for index, p := range t.held {
+		sorted[index] = heldPayment{p.Nonce, p}
+	}
+	slices.SortFunc(sorted, compareNonces)
+	t.held = make([]*payment, keptCount)
+	for index, held := range sorted {
+		if index < keptCount {
+			t.held[index] = held.payment
+		} else {
+			a.refuseHeld(now, held.payment)
 		}
-		t.held = nil
 	}
 }
 
@@ -307,6 +338,9 @@ func (a *admissionControl) expireQueue(now monotime.Time, q *senderQueue) {
 	}
 	p := q.held[readyCount+blockedIndex].payment
 	if a.isOverdue(now, p) || *a.tracker.getOutsideBytes(p.isLarge) >= sheddingBytes {
+		if a.tracker.heldCount >= minGapBacklogCount {
+			a.gapsUntil = now + gapDuration
+		}
 		q.removeSuffix(now, readyCount, a.refuseHeld)
 	}
 }

@@ -29,6 +29,8 @@ type heldPayment struct {
 	payment *payment
 }
 
+func compareNonces(left, right heldPayment) int { return cmp.Compare(left.nonce, right.nonce) }
+
 // senderQueue holds the payments of one nonce sequence.
 //
 // The distance of a payment is its nonce less nextNonce. The payment is ready if that is within the nonce window, which
@@ -57,7 +59,7 @@ type senderQueue struct {
 
 // mergeArrived keeps the arrival order among the payments with one nonce.
 func (q *senderQueue) mergeArrived() {
-	slices.SortStableFunc(q.arrived, func(left, right heldPayment) int { return cmp.Compare(left.nonce, right.nonce) })
+	slices.SortStableFunc(q.arrived, compareNonces)
 	heldCount := len(q.held)
 	q.held = append(q.held, q.arrived...)
 	for index, arrived := range slices.Backward(q.arrived) {

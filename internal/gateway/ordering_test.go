@@ -79,10 +79,9 @@ func TestSheddingKeepsTheLowestNoncesAndRefusesSuffixes(t *testing.T) {
 	g.submitIDs(paymentID{2, 0}, paymentID{4, 0})
 	require.Empty(t, g.runOrdering(maxHoldTime/2-stepPeriod))
 
-	// Half a window stays: three next nonces, and one successor. The blocked payments have waited maxHoldTime.
+	// Half a window stays: three next nonces, and one successor.
 	require.Equal(t, map[paymentID]error{
-		{1, 2}: chainview.ErrOverloaded, {2, 1}: chainview.ErrOverloaded,
-		{2, 2}: chainview.ErrOverloaded, {3, 9}: chainview.ErrOverloaded,
+		{2, 1}: chainview.ErrOverloaded, {2, 2}: chainview.ErrOverloaded,
 	}, g.runOrdering(3*stepPeriod))
 	g.admission.routes.window.unsentCount = 0
 	require.Empty(t, g.runOrdering(stepPeriod))
@@ -112,6 +111,18 @@ func TestGapsAloneKeepTheOrderingForGapDurationAtMost(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, g.takeQueuedIDs())
+}
+
+func TestBlockedPaymentsOfASenderAreRefusedTogether(t *testing.T) {
+	g := newLimitedGateway()
+	g.admission.extendShedding(g.now)
+	g.admission.orderedUntil = g.now + time.Minute
+	g.tracker.gapsUntil = 0
+	g.submitIDs(paymentID{1, 5})
+	require.Empty(t, g.runOrdering(maxBlockedTime/2))
+	g.submitIDs(paymentID{1, 6})
+	require.Empty(t, g.runOrdering(maxBlockedTime/2-stepPeriod))
+	require.Len(t, g.runOrdering(3*stepPeriod), 2)
 }
 
 func TestFullParkingTableReturnsAPaymentOnce(t *testing.T) {
@@ -173,7 +184,7 @@ func TestHighestNoncesAreRefusedIfTheRecoveriesFallBehind(t *testing.T) {
 	g.admission.extendShedding(g.now)
 	g.submitIDs(paymentID{0, 0})
 	g.advance(stepPeriod)
-	for index := range maxRecoveryCount + 3 {
+	for index := range 2*maxRecoveryCount + 256 {
 		g.submitIDs(paymentID{byte(1 + index>>8), byte(index)})
 	}
 	g.advance(maxRecoveryWait)
@@ -182,9 +193,9 @@ func TestHighestNoncesAreRefusedIfTheRecoveriesFallBehind(t *testing.T) {
 	g.advance(stepPeriod)
 	require.Len(t, inbox.checks, maxRecoveryCount)
 	completions := g.TakeCompletions()
-	require.Len(t, completions, 3)
+	require.Len(t, completions, maxRecoveryCount+256)
 	for _, completion := range completions {
-		require.EqualValues(t, 255, completion.Submission.Payment.Nonce)
+		require.GreaterOrEqual(t, completion.Submission.Payment.Nonce, uint64(maxRecoveryCount/17), "17 senders")
 	}
 }
 

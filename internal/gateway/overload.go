@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// maxHoldTime is the wait in stageHeld at which a backlog counts as a lasting overload, and at which a blocked
-	// payment is refused. It scales with the interval.
+	// maxHoldTime is the wait in stageHeld at which a backlog counts as a lasting overload. It scales with the interval.
 	maxHoldTime = time.Second
+	// maxBlockedTime bounds the wait of a blocked payment. Its refusal opens another gap, so the client gets time to close
+	// the first. It is below a call's default timeout, which would end a sender's calls one by one, lowest nonce first.
+	maxBlockedTime = 4 * time.Second
 	// While a gateway sheds, its ready payments may reach the admission window divided by sheddingHoldDivisor.
 	sheddingHoldDivisor = 2
 	// maxRecoveryWait is the work of recovering senders that a gateway keeps while it sheds.
@@ -58,8 +60,6 @@ type admissionControl struct {
 	senders  senderQueues
 	// Step 2 applies until orderedUntil, and step 3 until sheddingUntil.
 	orderedUntil, sheddingUntil monotime.Time
-	// gapsUntil is the end of gapDuration.
-	gapsUntil monotime.Time
 	// nextReleaseAt is the earliest time of the next pass over senders.
 	nextReleaseAt monotime.Time
 	// recovering holds the payments of the RequestSenders in progress.
@@ -158,10 +158,10 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 	if t.hasReturnedPayment {
 		t.hasReturnedPayment = false
 		a.extendOrdering(now)
-		a.gapsUntil = now + gapDuration
+		a.tracker.gapsUntil = now + gapDuration
 	}
 	waitingCount := t.heldCount - len(t.held) - len(a.recovering) + t.countParked()
-	if now < a.gapsUntil && (now < t.overloadedUntil || waitingCount >= minOrderedCount) {
+	if now < a.tracker.gapsUntil && (now < t.overloadedUntil || waitingCount >= minOrderedCount) {
 		a.extendOrdering(now)
 	}
 	if t.heldCount > 0 && t.outsideBytes >= sheddingBytes {
@@ -188,7 +188,7 @@ func (a *admissionControl) extendOrdering(now monotime.Time) {
 func (a *admissionControl) extendShedding(now monotime.Time) {
 	a.extendOrdering(now)
 	a.sheddingUntil = now + limitDuration
-	a.gapsUntil = now + gapDuration
+	a.tracker.gapsUntil = now + gapDuration
 }
 
 func (a *admissionControl) releaseInArrivalOrder(now monotime.Time) {
@@ -251,7 +251,7 @@ func (a *admissionControl) trimUnrecovered(now monotime.Time) {
 	a.recoveryCount = 0
 	t.held = slices.DeleteFunc(t.held, func(p *payment) bool { return p.stage != stageHeld })
 	hasShedRecently := a.sheddingUntil != 0 && now < a.sheddingUntil+gapDuration
-	if len(t.held) <= keptCount || !hasShedRecently && !a.isOverdue(now, t.held[0]) {
+	if len(t.held) <= 2*keptCount || !hasShedRecently && !a.isOverdue(now, t.held[0]) {
 		return
 	}
 	a.extendShedding(now)
@@ -337,9 +337,9 @@ func (a *admissionControl) expireQueue(now monotime.Time, q *senderQueue) {
 		return
 	}
 	p := q.held[readyCount+blockedIndex].payment
-	if a.isOverdue(now, p) || *a.tracker.getOutsideBytes(p.isLarge) >= sheddingBytes {
+	if now-p.changedAt >= maxBlockedTime || *a.tracker.getOutsideBytes(p.isLarge) >= sheddingBytes {
 		if a.tracker.heldCount >= minGapBacklogCount {
-			a.gapsUntil = now + gapDuration
+			a.tracker.gapsUntil = now + gapDuration
 		}
 		q.removeSuffix(now, readyCount, a.refuseHeld)
 	}

@@ -168,7 +168,7 @@ func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 			p.parkUntil = max(p.parkUntil, w.getParkingDeadline())
 			return false
 		}
-		if refusal.Code == wire.RefusalUnavailable {
+		if refusal.Code == wire.RefusalUnavailable || refusal.Code == wire.RefusalNonceTooHigh && now < t.gapsUntil {
 			w.response.recordRefusal(now)
 		}
 		t.completeCall(w.Submission, chainview.PaymentRecord{}, verdict)

@@ -13,7 +13,7 @@ const maxHiddenRefusalTime = 200 * time.Millisecond
 // them have ended, while some may wait for a nonce whose refusal another response hides. So after a refusal the calls
 // of held payments end as not taken, and those of parked ones with an unknown outcome.
 type sharedResponse struct {
-	// refusedAt is the time of the first refusal for a lack of room, or 0.
+	// refusedAt is the time of the first refusal for a lack of room, or for a nonce gap in an overload, or 0.
 	refusedAt monotime.Time
 }
 

@@ -1,4 +1,4 @@
-# crash-18: a lasting overload collapses if senders use several gateways (open)
+# crash-18: a lasting overload collapses if senders use several gateways (cause fixed, target missed)
 
 **Found by** a model measuring overload: 23,000 of 250,000 calls a second were served. [overload.md](overload.md#senders-that-use-every-gateway) has the runs and four attempts that failed.
 
@@ -18,7 +18,10 @@ Each figure is one run. With the producers on two cores and a surge of 3 s at 20
 
 **A fifth attempt failed.** The cache was to make the resend of an expired payment free. It served at most 13% of the checks, and is not in the code.
 
-**Why it stays open.** A gateway must decide once for a batch, which mixes senders that it does not know. So it leaves holes unless the gateways agree on whom to refuse, and
+**Why it stayed open.** A gateway had to decide once for a batch, which mixes senders that it does not know. So it leaves holes unless the gateways agree on whom to refuse, and
 learning the sender costs the signature check that a refusal must save.
 
-**Test.** `TestOverloadAdmitsNoPaymentBehindARefusedNonce` in `internal/gateway` is expected to fail. It shows the cause, not the loss of throughput.
+**Fix.** At 10 µs, a gateway that sheds can afford the sender: [sender-queues.md](sender-queues.md). A model then keeps 90% of the capacity. Real processes on four cores do not.
+
+**Test.** `TestOverloadKeepsItsGoodputAndEndsWithItsBacklog` in `internal/gateway`. Four of its six cases fail without the fix.
+It replaces `TestOverloadAdmitsNoPaymentBehindARefusedNonce`, which called the deleted admission by nonce.

@@ -35,7 +35,7 @@ A mild overload may never leave that state, because each gateway starts again wi
 
 ## Next: one queue per sender
 
-None of this is built. Two simple designs for crash-18 fail on paper:
+[sender-queues.md](sender-queues.md) has what was built from this. Two simple designs for crash-18 fail on paper:
 
 - **Admit only a sender's next nonce.** A sender that spreads over gateways gets one payment per round trip. With Zipf senders, that is two thirds of the traffic.
 - **Refuse by the distance from the account's nonce.** A resent burst loses all but its first payments, and each refused one has cost a recovery.

@@ -60,4 +60,4 @@ Only the batches had a p99 near 100 ms: 118, 61 and 69 ms after.
 - **An HTTP request is the worst gap, and it is not closed.** A payment costs the gateways about 100 µs that way, and 25 in a batch. On the Xeon, 40 of its 59 µs were on the request's goroutine, and only 18 of those in the handler: the rest is the kernel and the HTTP library.
   A wallet makes three requests, so 50,000 wallet payments a second are out of reach on one machine. HTTPS was not timed.
 - **The runs over HTTP had misses,** probably the generator's own: it failed a call when its 1,024 connections to a node were in use, which at 20,000/s is any latency above 51 ms.
-- **The one sender fell behind at once in every run, with no node near its CPU limit.** The cause was not found. The likely one is an early refusal, after which the generator resends at a bounded rate. These runs precede [holding](holding.md).
+- **The one sender fell behind at once in every run, with no node near its CPU limit.** [sender-queues.md](sender-queues.md#the-single-sender-had-two-causes) has the causes. At the time none was found. The likely one is an early refusal, after which the generator resends at a bounded rate. These runs precede [holding](holding.md).

@@ -57,9 +57,11 @@ Each figure is one run's mean of thousands confirmed per second, from the start 
 
 | Setting | Before | After |
 | --- | --- | --- |
-| Producers on one core without vector code, near 8,000/s; batches of 20; 2,500/s, and 20,000/s for 5 s | 3.3; 5.5; 3.8 | 5.2; 4.8; 5.0 |
+| Producers on one core without vector code (best second 10,000/s); batches of 20; 2,500/s, and 20,000/s for 5 s | 3.3; 5.5; 3.8 | 5.2; 4.8; 5.0 |
 | All on the same cores; no batches; 25,000/s, and 150,000/s for 3 s. The host was quieter in the third pair. | 31.4; 31.6; 59.2 | 35.5; 30.6; 58.0 |
 | All on the same cores; batches of 20; 20,000/s, and 90,000/s for 3 s. Not alternating. | 26.3 | 22.2; 28.6 |
+
+One more pair of the last row ran on a quiet host, where the surge was only just an overload. Before, it was held without a refusal. After, with a slower start, it had 28,000 resends and ended 2 s later.
 
 **The target of 90% is missed on real processes,** and on shared cores the gain is within the noise. Only the third pair on shared cores came near draining its backlog.
 

@@ -8,8 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
+func prepareModelTest(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("the model has one goroutine, so the race detector only slows it")
+	}
 	t.Parallel()
+}
+
+func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
+	prepareModelTest(t)
 	const capacity, surgeSeconds, minGoodputPercent = 10_000, 3, 90
 	for name, clients := range map[string]modelLoad{
 		"one gateway":       {batchSize: 1, zipf: 1.1},
@@ -44,7 +51,7 @@ func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 }
 
 func TestStallDrainsWithoutARefusalOrARecovery(t *testing.T) {
-	t.Parallel()
+	prepareModelTest(t)
 	for _, second := range runClusterModel(modelLoad{
 		capacity: 20_000, gatewayCount: 4, baseRate: 16_000, callRate: 32_000, batchSize: 20, zipf: 1.1, isSpread: true,
 		surgeStart: 2 * time.Second, stallDuration: 300 * time.Millisecond, duration: 5 * time.Second,
@@ -56,7 +63,7 @@ func TestStallDrainsWithoutARefusalOrARecovery(t *testing.T) {
 
 // The successors of the late Submit exceed the leader's parking table for one sender.
 func TestLateSubmitOfAFastSenderCausesNoRefusal(t *testing.T) {
-	t.Parallel()
+	prepareModelTest(t)
 	const rate = 100_000
 	seconds := runClusterModel(modelLoad{
 		capacity: 2 * rate, gatewayCount: 1, baseRate: rate, callRate: 2 * rate, batchSize: 1, isOneSender: true,

@@ -15,8 +15,8 @@ import (
 const (
 	// maxHoldTime is the wait in stageHeld at which a backlog counts as a lasting overload. It scales with the interval.
 	maxHoldTime = time.Second
-	// maxBlockedTime bounds the wait of a blocked payment. Its refusal opens another gap, so the client gets time to close
-	// the first. It is below a call's default timeout, which would end a sender's calls one by one, lowest nonce first.
+	// maxBlockedTime bounds the wait of a blocked payment. Its refusal opens another gap, so the client gets time to
+	// close the first. It is below a call's default timeout, which would end the calls singly, lowest nonce first.
 	maxBlockedTime = 4 * time.Second
 	// While a gateway sheds, its ready payments may reach the admission window divided by sheddingHoldDivisor.
 	sheddingHoldDivisor = 2

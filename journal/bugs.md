@@ -56,6 +56,12 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | loss-50 | fixed | [an earlier release opened data that it could not decode](loss-50-earlier-release-opens-newer-data.md) |
 | loss-51 | fixed | [a recovery guaranteed every preconfirmation from brokers that had lost their disks](loss-51-guarantee-from-refilled-brokers.md) |
 | loss-52 | fixed | [a second recovery required a change that the first had given up](loss-52-plan-requires-a-lost-change.md) |
+| loss-53 | fixed | [shedding could drop an abandoned payment](loss-53-shedding-drops-an-abandoned-payment.md) |
+| loss-54 | fixed | [objects of a replaced chain decided what the index holds](loss-54-objects-of-a-replaced-chain.md) |
+| loss-55 | fixed | [a replaced producer was ready before the expired blocks were uploaded](loss-55-index-ahead-of-its-blocks.md) |
+| loss-56 | fixed | [blocks restored from the storage never got a finality proof](loss-56-restored-finality-stays-incomplete.md) |
+| loss-57 | fixed | [the index of pruned blocks was not copied once it had moved to the storage](loss-57-index-of-pruned-blocks-in-the-storage.md) |
+| loss-58 | fixed | [a block that expired before its finality signatures never stored them](loss-58-blocks-expire-before-their-signatures.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -83,6 +89,11 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | security-25 | fixed | [an entry of a retired key could stop a broker](security-25-retired-key-stops-a-broker.md) |
 | security-26 | fixed | [the recovery's plan took a fork that retired keys had certified](security-26-plan-takes-a-fork-of-retired-keys.md) |
 | security-27 | fixed | [a flood of invalid tokens delayed every payment with a new token](security-27-invalid-tokens-delay-new-ones.md) |
+| security-28 | fixed | [`eth_call` gave any balance to a caller without a token](security-28-call-shows-any-balance.md) |
+| security-29 | fixed | [a public hash confirmed a guess of a private payment](security-29-unsigned-data-can-be-guessed.md) |
+| security-30 | **open** | [whoever may take an account's money can read its balance without a trace](security-30-refusal-shows-a-balance.md) |
+| security-31 | fixed | [a block of the object storage needed only a valid seal](security-31-storage-block-that-is-not-final.md) |
+| security-32 | fixed | [the refusal of a `history_url` repeated its secret](security-32-secret-in-a-refused-url.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](crash-3-large-parameters.md) |
@@ -100,7 +111,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | crash-15 | fixed | [closing 40,000 subscriptions silences the other merchants](crash-15-closing-subscriptions.md) |
 | crash-16 | fixed | [a backup waited for ever](crash-16-backup-timeout.md) |
 | crash-17 | fixed | [a data race on a submitted list of payments](crash-17-submit-race.md) |
-| crash-18 | **open** | [a lasting overload collapses if senders use several gateways (open)](crash-18-overload-with-several-gateways.md) |
+| crash-18 | fixed | [a lasting overload collapses if senders use several gateways (open)](crash-18-overload-with-several-gateways.md) |
 | crash-19 | fixed | [three of five brokers were not enough after a full restart](crash-19-three-brokers-after-restart.md) |
 | crash-20 | fixed | [a corrupt old block on each of two producers stopped finality](crash-20-corrupt-old-blocks.md) |
 | crash-21 | fixed | [a node that returned after "Two producers lost for good" stopped the chain](crash-21-returning-node.md) |
@@ -118,11 +129,14 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | crash-33 | fixed | [a stalled backup kept a full disk full](crash-33-stalled-backup-keeps-the-disk-full.md) |
 | crash-34 | fixed | [a flood of reads held every parse slot, and longer payments starved](crash-34-parse-slot-waits-for-read-turns.md) |
 | crash-35 | fixed | [a bad sector ended a node at its start](crash-35-errors-of-a-bad-sector.md) |
-| crash-36 | **open** | [a lookup by hash searches every index file](crash-36-lookups-grow-with-the-history.md) |
+| crash-36 | fixed | [a lookup by hash searches every index file](crash-36-lookups-grow-with-the-history.md) |
 | crash-37 | fixed | [a broker that was fenced after the plan ended all preconfirmations](crash-37-late-fence-passes-the-plan.md) |
 | crash-38 | fixed | [every producer crashed on the blocks that a plan had written](crash-38-restored-change-precedes-its-version.md) |
 | crash-39 | fixed | [a long solo chain stalls a gateway when it becomes final](crash-39-long-solo-chain-stalls-a-gateway.md) |
 | crash-40 | fixed | [a wrong final position stopped or hung a node](crash-40-wrong-final-position.md) |
+| crash-41 | fixed | [an abandoned envelope that a client had sent again stopped its producer](crash-41-abandoned-envelope-in-the-buffer.md) |
+| crash-42 | fixed | [subscriptions could use up a light gateway's connections](crash-42-subscriptions-exhaust-a-light-gateway.md) |
+| crash-43 | fixed | [with an object storage, the local index files had no bound](crash-43-unbounded-index-files.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -168,6 +182,11 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-43 | **open** | [a pipelined sender starves after an outage or a burst](promise-43-pipelined-sender-starves.md) |
 | promise-44 | fixed | [the bench blamed the cluster for its own stall](promise-44-stalled-observer.md) |
 | promise-45 | fixed | [a plan built its void marks on a solo chain that the election ignores](promise-45-plan-keeps-a-misdated-solo-chain.md) |
+| promise-46 | fixed | [after a takeover, a resend could take the route of the lost leader](promise-46-resend-through-the-lost-leader.md) |
+| promise-47 | fixed | [a light gateway without the log showed preconfirmations](promise-47-light-gateway-shows-a-preconfirmation-without-the-log.md) |
+| promise-48 | fixed | [two slow producers of five keep their turns](promise-48-two-slow-producers-excuse-each-other.md) |
+| promise-49 | fixed | [producers that return from a partition stall the log](promise-49-returning-producers-stall-the-log.md) |
+| promise-50 | fixed | [a leader of five that no gateway hears keeps the lead behind a faulty relay](promise-50-no-handover-behind-a-faulty-relay.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
@@ -200,8 +219,9 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | api-30 | fixed | [an estimate approved a transfer that could not pay its fee](api-30-estimate-ignores-the-fee.md) |
 | api-31 | fixed | [stock clients did not read their own writes](api-31-stock-clients-read-latest.md) |
 | api-32 | fixed | [ordinary HTTP from proxies was refused](api-32-http-from-proxies.md) |
-| api-33 | **open** | [a sender's token gets no reason of a rejection](api-33-sender-gets-no-reason.md) |
-| api-34 | **open** | [the stale mark begins late](api-34-stale-mark-begins-late.md) |
+| api-33 | fixed | [a sender's token gets no reason of a rejection](api-33-sender-gets-no-reason.md) |
+| api-34 | fixed | [the stale mark begins late](api-34-stale-mark-begins-late.md) |
+| api-35 | fixed | [a rejected payment could execute with another fee payer](api-35-rejected-intent-executes.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](client-3-till-skips-sale.md) |
@@ -286,9 +306,11 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | client-82 | fixed | [equal purchases that waited for a takeover all succeeded](client-82-copies-during-a-takeover.md) |
 | client-83 | fixed | [a paused gateway behind a balancer made viem pay twice](client-83-paused-gateway-behind-a-balancer.md) |
 | client-84 | fixed | [one user's `verify` broke the proof verifiers of the others](client-84-unreadable-list-of-changes.md) |
-| client-85 | **open** | [the only call for a payment got `already known`](client-85-only-call-is-a-repeat.md) |
-| client-86 | **open** | [a node that lags marks no repeat of `eth_sendRawTransactionSync`](client-86-lagging-node-marks-no-repeat.md) |
+| client-85 | fixed | [the only call for a payment got `already known`](client-85-only-call-is-a-repeat.md) |
+| client-86 | fixed | [a node that lags marks no repeat of `eth_sendRawTransactionSync`](client-86-lagging-node-marks-no-repeat.md) |
 | client-87 | fixed | [the only `eth_sendRawTransactionSync` for a payment got `duplicate`](client-87-displaced-call-is-a-duplicate.md) |
+| client-88 | fixed | [with the log down, a light gateway refused a payment that had overtaken its funding](client-88-light-gateway-refuses-an-overtaking-payment.md) |
+| client-89 | fixed | [two copies of the oldest payout journals could pay twice](client-89-untagged-copies-on-two-nonce-keys.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -326,6 +348,11 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | ops-34 | fixed | [false statements in the manual](ops-34-false-statements.md) |
 | ops-35 | fixed | [set-access lost a bundle's fields, or stopped halfway](ops-35-set-access-loses-edits.md) |
 | ops-36 | fixed | [a backup failed if the node's certificate was damaged](ops-36-backup-needs-the-certificate.md) |
+| ops-37 | fixed | [a failed upgrade blocked its repetition and the way back](ops-37-failed-upgrade-blocks-the-way-back.md) |
+| ops-38 | fixed | [the way back was allowed past a pending activation](ops-38-way-back-past-a-pending-activation.md) |
+| ops-39 | fixed | [the placement took a light gateway for one with a ledger](ops-39-placement-ignores-light-gateways.md) |
+| ops-40 | fixed | [a proxy's 404 counted as a lost object, and a foreign file as corruption](ops-40-answers-that-are-not-the-storages.md) |
+| ops-41 | **open** | [a corrupt object of an expired block delays a replacement](ops-41-corrupt-object-delays-a-replacement.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |
@@ -338,3 +365,4 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | test-9 | fixed | [the audit rig's proof verifier disagreed with the specification](test-9-audit-ignores-proof-fields.md) |
 | test-10 | fixed | [the test of a clock step checked a block from before the step](test-10-clock-step-test-checked-nothing.md) |
 | test-11 | fixed | [a recovery test raced its own setup](test-11-replacement-races-the-log.md) |
+| test-12 | fixed | [`zanzibar verify` failed once with "the sum of all balances changes"](test-12-audit-sums-records.md) |

@@ -2,7 +2,7 @@
 
 By somebody who did not write them. All real processes ran on four cores of a busy machine with one shared disk.
 
-**Found:** [ops-122](ops-122-failed-upgrade-blocks-the-way-back.md), [ops-123](ops-123-way-back-past-a-pending-activation.md), [ops-124](ops-124-placement-ignores-light-gateways.md) and [promise-125](promise-125-no-handover-behind-a-faulty-relay.md). The audit rig also showed promise-115. No run lost data.
+**Found:** [ops-37](ops-37-failed-upgrade-blocks-the-way-back.md), [ops-38](ops-38-way-back-past-a-pending-activation.md), [ops-39](ops-39-placement-ignores-light-gateways.md) and [promise-50](promise-50-no-handover-behind-a-faulty-relay.md). The audit rig also showed promise-47. No run lost data.
 
 ## Promises
 
@@ -15,8 +15,8 @@ By somebody who did not write them. All real processes ran on four cores of a bu
 | After a power loss everywhere with one staying down, three confirmed disks suffice | A one-off test | Held, and the fourth then voted by itself |
 | Two empty disks do not vote while a third producer is silent, and need no operator afterwards | The same | Held. With both intact peers then killed, every receipt and proof remained. |
 | A replaced disk becomes ready while a peer is paused, with a retention, with and without an object storage | A one-off test | Ready after 4.6 s. Backups and the audit of the storage succeeded. |
-| An interrupted upgrade can be reverted | A one-off test that fails at the third producer and kills it | After ops-122: 111 ms, no failed payment |
-| The five promises under overlapping faults | The audit rig: 4 minutes, 500 payments/s, 64 faults, 2 of 4 gateways light, seed 7719, no key change | Three cases of promise-115 at 666b3c18, and no violation at 3d8d7437 |
+| An interrupted upgrade can be reverted | A one-off test that fails at the third producer and kills it | After ops-37: 111 ms, no failed payment |
+| The five promises under overlapping faults | The audit rig: 4 minutes, 500 payments/s, 64 faults, 2 of 4 gateways light, seed 7719, no key change | Three cases of promise-47 at 666b3c18, and no violation at 3d8d7437 |
 
 The pause of 639 ms missed the target. A takeover needs two fsyncs on each of the three remaining disks. In that run the peers reported a mean delay of 35 ms, and the new leader's first commit took 145 ms.
 The runs on tmpfs support that cause, but no fsync was traced.
@@ -30,7 +30,7 @@ None failed, and the worst seal gap was 1.409 s. The goal of 200,000 for each si
 | Source | Three | Five |
 | --- | --- | --- |
 | 50b9cfb | 642 | 1,566 |
-| 666b3c18 and an earlier commit, with the fix of promise-125 | 414 | 1,032 |
+| 666b3c18 and an earlier commit, with the fix of promise-50 | 414 | 1,032 |
 | 3d8d7437 | 120 | 160 |
 
 Of the 3,934, 1,784 had light gateways and payment types, 500 only the first and 500 only the second. 74 had changes or an activation, and 80 lost a majority.

@@ -45,7 +45,7 @@ func TestKnownIssueRefusalShowsTheBalanceToWhoeverMayTakeIt(t *testing.T) {
 			require.Error(t, err)
 			refusals = append(refusals, err.Error())
 		}
-		knownbug.ExpectFailure(t, "security-133", func() error {
+		knownbug.ExpectFailure(t, "security-30", func() error {
 			if refusals[0] != refusals[1] {
 				return fmt.Errorf("the refusals of %s depend on the balance of another account: %q", sender, refusals)
 			}

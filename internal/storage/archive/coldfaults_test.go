@@ -304,7 +304,7 @@ func TestKnownIssueCorruptObjectOfAnExpiredBlockWaitsForTwoSnapshots(t *testing.
 	options = bucket.newOptions(final, 5)
 	options.Remote = newClient(final, peer.takeSnapshot().advance(30).endpoint)
 	replaced := openReplacedProducer(t, final, options)
-	knownbug.ExpectFailure(t, "ops-149", func() error {
+	knownbug.ExpectFailure(t, "ops-41", func() error {
 		return errors.Join(peer.cold.verifyExpiredBlocks(t.Context()), replaced.cold.indexStoredBlocks(t.Context()))
 	})
 	require.NoError(t, peer.takeSnapshot().cold.verifyExpiredBlocks(t.Context()))

@@ -1,4 +1,4 @@
-# security-133: whoever may take an account's money can read its balance without a trace
+# security-30: whoever may take an account's money can read its balance without a trace
 
 **Found by** the model that built the APIs (the spender) and the one that tested them (the authority). **Open.**
 

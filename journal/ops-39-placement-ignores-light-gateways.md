@@ -1,4 +1,4 @@
-# ops-124: the placement took a light gateway for one with a ledger
+# ops-39: the placement took a light gateway for one with a ledger
 
 **Found by** reading. It is fixed, and was never released. Sites and light gateways were built at the same time.
 

@@ -1,4 +1,4 @@
-# security-130: `eth_call` gave any balance to a caller without a token
+# security-28: `eth_call` gave any balance to a caller without a token
 
 **Found by** a model that read the API against the access rules. **Fixed.** It was in no release.
 

@@ -1,4 +1,4 @@
-# client-115: with the log down, a light gateway refused a payment that had overtaken its funding
+# client-88: with the log down, a light gateway refused a payment that had overtaken its funding
 
 A small payment overtakes a large one that funds it, and the leader refuses it. A gateway with a ledger sees that the balance has risen since, and sends it again.
 A light gateway passed the call to a replica instead, but only while it was preconfirming. Otherwise the client got `insufficient funds`, which arrival order would not have given.

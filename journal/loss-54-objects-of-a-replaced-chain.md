@@ -1,4 +1,4 @@
-# loss-141: objects of a replaced chain decided what the index holds
+# loss-54: objects of a replaced chain decided what the index holds
 
 **Found by** a failure of `TestOnlyALaterGenerationReplacesTheObjectsAndTheIndexOfAnotherChain` in CI, and by a model reading the code. It was never released.
 

@@ -1,4 +1,4 @@
-# client-134: two copies of the oldest payout journals could pay twice
+# client-89: two copies of the oldest payout journals could pay twice
 
 **Found by** a model that read the conversion of released journals. **Fixed.** It was in no release.
 

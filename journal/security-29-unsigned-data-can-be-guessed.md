@@ -1,4 +1,4 @@
-# security-132: a public hash confirmed a guess of a private payment
+# security-29: a public hash confirmed a guess of a private payment
 
 **Found by** the model that built the APIs (the root) and the one that tested them (the expiry). **Fixed.** It was in no release.
 

@@ -1,4 +1,4 @@
-# security-146: the refusal of a `history_url` repeated its secret
+# security-32: the refusal of a `history_url` repeated its secret
 
 **Found by** a model reading the code. It was never released.
 

@@ -1,4 +1,4 @@
-# crash-144: with an object storage, the local index files had no bound
+# crash-43: with an object storage, the local index files had no bound
 
 **Found by** a model reading the code. It was never released.
 

@@ -1,4 +1,4 @@
-# promise-121: producers that return from a partition stall the log
+# promise-49: producers that return from a partition stall the log
 
 **Found by** the first run of `five-two-lost`, on four busy cores. It is fixed. 872b478 has the cause too, but one returning producer made no visible pause (185 ms in `leader-cut`, which is the takeover).
 

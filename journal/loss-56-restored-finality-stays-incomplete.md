@@ -1,4 +1,4 @@
-# loss-143: blocks restored from the storage never got a finality proof
+# loss-56: blocks restored from the storage never got a finality proof
 
 **Found by** a model reading the code. It was never released.
 

@@ -1,4 +1,4 @@
-# ops-123: the way back was allowed past a pending activation
+# ops-38: the way back was allowed past a pending activation
 
 **Found by** reading. It is fixed, and was never released. It needed the fix now, because the earlier program is the one that runs the check.
 

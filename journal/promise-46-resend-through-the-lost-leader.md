@@ -1,4 +1,4 @@
-# promise-100: after a takeover, a resend could take the route of the lost leader
+# promise-46: after a takeover, a resend could take the route of the lost leader
 
 Above 10,000 payments/s, some takeovers delayed a gateway's payments in flight, and those with later nonces, by 1.2 s instead of 0.2 s. Nothing was lost or answered wrongly.
 

@@ -1,4 +1,4 @@
-# promise-125: a leader of five that no gateway hears keeps the lead behind a faulty relay
+# promise-50: a leader of five that no gateway hears keeps the lead behind a faulty relay
 
 **Found by** a simulated matrix of two faults on two of five producers: 13 kinds, at five instants of a block, with the longest pause of preconfirmations measured during the faults and after them. It is fixed, and was never released.
 

@@ -1,4 +1,4 @@
-# crash-116: subscriptions could use up a light gateway's connections
+# crash-42: subscriptions could use up a light gateway's connections
 
 Each subscription on a light gateway opens a TLS connection to a replica, and one WebSocket may have 10,000 subscriptions. `newHeads` needs no token.
 

@@ -1,4 +1,4 @@
-# ops-122: a failed upgrade blocked its repetition and the way back
+# ops-37: a failed upgrade blocked its repetition and the way back
 
 **Found by** reading the manual against `check-upgrade`. It is fixed, and was never released.
 

@@ -1,4 +1,4 @@
-# security-140: a block of the object storage needed only a valid seal
+# security-31: a block of the object storage needed only a valid seal
 
 **Found by** a model reading the code. It was never released.
 

@@ -1,4 +1,4 @@
-# promise-120: two slow producers of five keep their turns
+# promise-48: two slow producers of five keep their turns
 
 **Found by** reading the rules that name "both peers". It is fixed, and no release has it.
 

@@ -1,4 +1,4 @@
-# ops-149: a corrupt object of an expired block delays a replacement
+# ops-41: a corrupt object of an expired block delays a replacement
 
 **Found by** `TestProducersShareAFaultyStorage`, seed 130, when that test still ended without further snapshots. **Open.** It loses nothing.
 

@@ -1,4 +1,4 @@
-# loss-147: the index of pruned blocks was not copied once it had moved to the storage
+# loss-57: the index of pruned blocks was not copied once it had moved to the storage
 
 **Found by** a model reading the code. It was never released.
 

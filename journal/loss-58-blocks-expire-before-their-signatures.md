@@ -1,4 +1,4 @@
-# loss-148: a block that expired before its finality signatures never stored them
+# loss-58: a block that expired before its finality signatures never stored them
 
 **Found by** a failure of `TestExpiredHistoryIsServedFromTheStorage` under the race detector. It was never released.
 

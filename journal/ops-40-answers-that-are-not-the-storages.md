@@ -1,4 +1,4 @@
-# ops-145: a proxy's 404 counted as a lost object, and a foreign file as corruption
+# ops-40: a proxy's 404 counted as a lost object, and a foreign file as corruption
 
 **Found by** a model reading the code and that of `minio-go`. It was never released.
 

@@ -1,4 +1,4 @@
-# loss-115: shedding could drop an abandoned payment
+# loss-53: shedding could drop an abandoned payment
 
 A client sends a payment of 4 KiB or more to a producer's own API during an overload, and the gateway holds it. The producer then finds the same payment in an abandoned batch.
 The tracker marked it as accepted, but left it in `stageHeld`: the rule against a second copy of a large payment took every stage up to `stageSent` for "on its way".

@@ -1,4 +1,4 @@
-# api-131: a rejected payment could execute with another fee payer
+# api-35: a rejected payment could execute with another fee payer
 
 **Found by** the model that built envelopes, and judged a bug by the one that tested them. **Fixed.** It was in no release.
 

@@ -1,4 +1,4 @@
-# loss-142: a replaced producer was ready before the expired blocks were uploaded
+# loss-55: a replaced producer was ready before the expired blocks were uploaded
 
 **Found by** a model reading the code, and by `TestProducersShareAFaultyStorage`. It was never released.
 

@@ -1,4 +1,4 @@
-# promise-115: a light gateway without the log showed preconfirmations
+# promise-47: a light gateway without the log showed preconfirmations
 
 The first run of the audit rig with light gateways (4 of 6, 150 s at 1,500 payments/s, seed 4711) violated `frozen-view` 15 times. A light gateway that was cut from the brokers or the producers
 still reached its replica, and passed on that replica's status `preconfirmed`. Those answers were true, but promise 5 is stated for the gateway that the client asks. Sends already kept it.

@@ -1,4 +1,4 @@
-# test-135: `zanzibar verify` failed once with "the sum of all balances changes"
+# test-12: `zanzibar verify` failed once with "the sum of all balances changes"
 
 **Found by** `TestPrivateCluster`. **No bug in the chain.**
 

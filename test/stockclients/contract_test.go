@@ -177,11 +177,16 @@ func sendAtOnce(gateways []endpoint, payments []signedPayment) ([]gjson.Result, 
 	return receipts, failures
 }
 
+// repeatWindow is the time after a payment's acceptance in which a repeat gets "already known", even if it is final.
+const repeatWindow = time.Second
+
 func (c *cluster) testDuplicates(t *testing.T) {
 	gateways, wallet := c.dialAll(t, "gateway"), c.takeWallet()
 	payment := c.signPayment(wallet, 0, nil)
 	receipts, failures := sendAtOnce(gateways, slices.Repeat([]signedPayment{payment}, gatewayCount))
+	repeatWindowEnd := time.After(repeatWindow)
 	position := gateways[0].waitForReceipt(payment.hash).Get(positionFields).Raw
+	<-repeatWindowEnd
 	for index, gateway := range gateways {
 		require.NoError(t, failures[index])
 		require.Equal(t, position, receipts[index].Get(positionFields).Raw)

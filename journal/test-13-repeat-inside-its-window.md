@@ -1,0 +1,8 @@
+# test-13: a test expected the hash for a repeat inside its window
+
+**Found by** a run of the CI. `TestContract/duplicates` got `already known` from `eth_sendRawTransaction`.
+
+**Cause.** The test repeated a payment as soon as it was final, and expected the hash. Since [client-71](client-71-separate-purchases-collapse.md), a repeat within 1 s of the acceptance gets -32002, and a payment is final 0 to 1 s after it.
+The test had probably passed because the case before it ends just after a seal. The answer was the documented one.
+
+**Fix.** The test waits until that second has passed. Its assertions are unchanged. Giving the hash for every final payment would be wrong: one can be final within the 250 ms for which ethers reuses a nonce.

@@ -365,4 +365,5 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | test-9 | fixed | [the audit rig's proof verifier disagreed with the specification](test-9-audit-ignores-proof-fields.md) |
 | test-10 | fixed | [the test of a clock step checked a block from before the step](test-10-clock-step-test-checked-nothing.md) |
 | test-11 | fixed | [a recovery test raced its own setup](test-11-replacement-races-the-log.md) |
-| test-12 | fixed | [`zanzibar verify` failed once with "the sum of all balances changes"](test-12-audit-sums-records.md) |
+| test-12 | no bug | [`zanzibar verify` failed once with "the sum of all balances changes"](test-12-audit-sums-records.md) |
+| test-13 | fixed | [a test expected the hash for a repeat inside its window](test-13-repeat-inside-its-window.md) |

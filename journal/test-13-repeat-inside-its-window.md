@@ -6,3 +6,5 @@
 The test had probably passed because the case before it ends just after a seal. The answer was the documented one.
 
 **Fix.** The test waits until that second has passed. Its assertions are unchanged. Giving the hash for every final payment would be wrong: one can be final within the 250 ms for which ethers reuses a nonce.
+
+A reviewing model found the change as strict. It named one more test that resends without an explicit wait, in `solo_test.go`, where earlier steps very probably take over 1 s.

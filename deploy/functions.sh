@@ -216,6 +216,7 @@ fetch_evidence() {
 	local name names file pattern="^$1\.[0-9a-f]+\.evidence\$"
 	[[ $1 != producer-* ]] || pattern+='|^[0-9]+\.[0-9a-f]+\.snapshot$|^backup\.[0-9a-f]+\.evidence$'
 	mkdir -p evidence && names=$(run_on_node "$1" "sudo -u zanzibar ls /var/lib/zanzibar/$1/evidence" </dev/null) || return
+	# shellcheck disable=SC2013 # No name that matches the pattern has a space.
 	for name in $(grep -E "$pattern" <<<"$names"); do
 		file=evidence/$name
 		[[ -e $file ]] || { run_on_node "$1" "sudo -u zanzibar cat /var/lib/zanzibar/$1/$file" </dev/null >"$file.tmp" && mv "$file.tmp" "$file"; } || return

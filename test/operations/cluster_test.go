@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
@@ -33,8 +32,7 @@ const (
 	// portsPerNode are the cluster, RPC, metrics and admin ports.
 	portsPerNode = 4
 	// cpusPerCluster keeps parallel tests from disturbing each other's block gaps.
-	cpusPerCluster  = 8
-	printedLogBytes = 6000
+	cpusPerCluster = 8
 )
 
 var (
@@ -115,14 +113,7 @@ func (c *cluster) tearDown() {
 		c.killNode(name)
 	}
 	paths, _ := filepath.Glob(filepath.Join(c.directory, "*.log"))
-	for _, path := range paths {
-		assert.NotRegexp(c.t, `(?m)^(panic:|fatal error:|WARNING: DATA RACE)`, c.readFile(filepath.Base(path)), path)
-	}
-	for _, path := range paths {
-		if contents := c.readFile(filepath.Base(path)); c.t.Failed() {
-			c.t.Logf("%s ends with:\n%s", filepath.Base(path), contents[max(0, len(contents)-printedLogBytes):])
-		}
-	}
+	devnettest.CheckLogs(c.t, paths)
 }
 
 func (c *cluster) allocatePorts() (firstPort int) {

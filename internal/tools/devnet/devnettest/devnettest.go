@@ -9,9 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,11 +28,8 @@ const (
 	// DefaultWalletCount is the number of wallets of a devnet whose Options set none.
 	DefaultWalletCount = 10_000
 	// readyTimeout leaves room for the race detector on two cores.
-	readyTimeout     = 3 * time.Minute
-	pollInterval     = 20 * time.Millisecond
-	logTailLineCount = 25
-	// producerLogTailLineCount reaches back to the elections of a whole scenario.
-	producerLogTailLineCount = 400
+	readyTimeout = 3 * time.Minute
+	pollInterval = 20 * time.Millisecond
 )
 
 // Options configure a devnet. Zero values mean 10,000 wallets, 3 producers, 5 brokers and 12 gateways.
@@ -154,35 +149,7 @@ func (d *Devnet) cleanUp() {
 		d.t.Errorf("devnet up: %v", err)
 	}
 	paths, _ := filepath.Glob(filepath.Join(d.Directory, "logs", "*.log"))
-	paths = append(paths, d.getSupervisorLogPath())
-	for _, path := range paths {
-		contents, _ := os.ReadFile(path)
-		for _, marker := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
-			if _, report, isFound := strings.Cut("\n"+string(contents), marker); isFound {
-				const maxReportBytes = 6000
-				d.t.Errorf("%s: %s%s", filepath.Base(path), marker, report[:min(len(report), maxReportBytes)])
-			}
-		}
-	}
-	if d.t.Failed() {
-		for _, path := range paths {
-			d.t.Logf("end of %s, without changes of links:\n%s", filepath.Base(path), readStateChanges(path))
-		}
-	}
-}
-
-// readStateChanges returns the last lines of a log, without those on links, of which each start and stop has dozens.
-func readStateChanges(path string) string {
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err.Error()
-	}
-	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(contents))), func(line string) bool { return strings.Contains(line, `msg="link `) })
-	lineCount := logTailLineCount
-	if strings.HasPrefix(filepath.Base(path), "producer-") {
-		lineCount = producerLogTailLineCount
-	}
-	return strings.Join(lines[max(0, len(lines)-lineCount):], "")
+	CheckLogs(d.t, append(paths, d.getSupervisorLogPath()))
 }
 
 // Fault applies a fault with the arguments of "devnet fault", and returns the nodes that it selected.

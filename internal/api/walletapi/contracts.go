@@ -74,10 +74,11 @@ func (a *api) callContract(call *jsonrpc.Call) ([]byte, error) {
 	}
 	var output []byte
 	err = a.readState(call, arguments.block, func(state *stateReader) (err error) {
+		overridden, isReadable := arguments.applyOverride(state), call.Grant().Covers
 		if len(content.Calls) == 1 {
-			output, err = rule.Call(arguments.applyOverride(state), state.getBlock(), sender, content.Calls[0])
+			output, err = rule.Call(overridden, state.getBlock(), sender, content.Calls[0], isReadable)
 		} else {
-			_, err = rule.DryRun(arguments.applyOverride(state), state.getBlock(), content, sender, nil)
+			_, err = rule.DryRun(overridden, state.getBlock(), content, sender, nil, isReadable)
 		}
 		if view != nil {
 			return cmp.Or(view.authorizeOutput(call, state, output), convertCallRefusal(err))

@@ -211,12 +211,12 @@ func (c *callArguments) applyOverride(state rule.State) rule.State {
 }
 
 // dryRun returns the refusal that the calls would get on state. From must be set.
-func (c *callArguments) dryRun(state *stateReader, feePayer *common.Address) error {
+func (c *callArguments) dryRun(call *jsonrpc.Call, state *stateReader, feePayer *common.Address) error {
 	block := state.getBlock()
 	if c.envelope != nil && !block.HasCalls {
 		return newInvalidInputError("%v", block.CheckEnvelopeSupport())
 	}
-	_, err := rule.DryRun(c.applyOverride(state), block, c.buildContent(), *c.From, feePayer)
+	_, err := rule.DryRun(c.applyOverride(state), block, c.buildContent(), *c.From, feePayer, call.Grant().Covers)
 	return convertCallRefusal(err)
 }
 
@@ -228,7 +228,7 @@ func (a *api) findProvenRefusal(call *jsonrpc.Call, arguments *callArguments, fe
 	}
 	findRefusal := func(view *chainview.View) error {
 		state := a.newPendingState(view)
-		if refusal := arguments.dryRun(&state, feePayer); state.err == nil {
+		if refusal := arguments.dryRun(call, &state, feePayer); state.err == nil {
 			return refusal
 		}
 		return nil
@@ -253,7 +253,7 @@ func (a *api) fillEnvelope(call *jsonrpc.Call, arguments *callArguments, filled 
 			content.ValidBefore = cmp.Or(content.ValidBefore,
 				max(state.timestamp, content.ValidAfter)+filledValiditySeconds)
 		}
-		return arguments.dryRun(state, arguments.selectFeePayer(call))
+		return arguments.dryRun(call, state, arguments.selectFeePayer(call))
 	})
 	if err != nil {
 		return nil, err

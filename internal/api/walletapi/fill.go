@@ -43,7 +43,7 @@ func (a *api) fillTransaction(call *jsonrpc.Call) ([]byte, error) {
 		balance, nonce = state.GetAccount(*arguments.From)
 		err := checkFunds(*arguments.From, &balance, a.computeCost(arguments, gas))
 		if err == nil && arguments.needsRule() {
-			return arguments.dryRun(state, arguments.From)
+			return arguments.dryRun(call, state, arguments.From)
 		}
 		return err
 	})

@@ -185,6 +185,7 @@ func (x *Executor) callTransferFrom(call invocation) error {
 			return err
 		}
 	}
+	x.debitedAccounts = append(x.debitedAccounts, owner)
 	x.output = trueOutput
 	return x.transferAsset(owner, call.getAddress(1), call.asset, amount, nil)
 }

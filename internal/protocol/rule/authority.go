@@ -95,6 +95,8 @@ func (x *Executor) callMoveFrozenFunds(call invocation) error {
 	if err != nil {
 		return err
 	}
+	x.debitedAccounts = append(x.debitedAccounts, from)
+	x.hasMovedFrozenFunds = true
 	if err := x.releaseAllHolds(&from, asset); err != nil {
 		return err
 	}

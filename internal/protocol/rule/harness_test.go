@@ -33,6 +33,8 @@ func getAccount(index int) common.Address {
 	return common.BytesToAddress(crypto.Keccak256(big.NewInt(int64(index)).Bytes()))
 }
 
+func isAnyAddress(common.Address) bool { return true }
+
 // testChain runs the rule on a real ledger, which also shows that the ledger accepts its effects. The base fee is 1.
 type testChain struct {
 	t       testing.TB
@@ -110,7 +112,7 @@ func newTransfer(to common.Address, value int) envelope.Call {
 
 // read returns the decoded results of a view.
 func (c *testChain) read(to common.Address, function string, arguments ...any) []any {
-	output, err := rule.Call(c, c.getBlock(), common.Address{}, newCall(to, function, arguments...))
+	output, err := rule.Call(c, c.getBlock(), common.Address{}, newCall(to, function, arguments...), isAnyAddress)
 	require.NoError(c.t, err)
 	results, err := getABI(to).Unpack(function, output)
 	require.NoError(c.t, err)

@@ -503,7 +503,7 @@ func FuzzCall(f *testing.F) {
 		c.t = t
 		call := envelope.Call{To: addresses[int(target)%len(addresses)], Input: input[:min(len(input), 1<<16)]}
 		for _, sender := range []common.Address{authority, alice} {
-			_, callError := rule.Call(c, c.getBlock(), sender, call)
+			_, callError := rule.Call(c, c.getBlock(), sender, call, isAnyAddress)
 			payment, err := c.send(sender, call)
 			if err == nil {
 				require.NoError(t, callError)

@@ -25,6 +25,7 @@ type overlay struct {
 	hasFreezeWrite bool
 	// expirySalt is zero until getExpirySalt.
 	expirySalt common.Hash
+	deferral
 }
 
 type balance struct {
@@ -34,7 +35,9 @@ type balance struct {
 	amount uint256.Int
 }
 
-func (o *overlay) resetOverlay() { *o = overlay{balances: o.balances[:0]} }
+func (o *overlay) resetOverlay() {
+	*o = overlay{balances: o.balances[:0], deferral: deferral{debitedAccounts: o.debitedAccounts[:0]}}
+}
 
 // findWrite returns the result's write of key, or nil.
 func (x *Executor) findWrite(key *effects.Key) *effects.Write {
@@ -134,13 +137,18 @@ func (x *Executor) getBalance(owner *common.Address, asset uint32) *uint256.Int 
 	return &x.balances[len(x.balances)-1].amount
 }
 
-// moveFunds adds a transfer if from can pay it. memo is a part of the input of a call.
+// moveFunds adds a transfer if from can pay it, or if that failure is deferred. memo is a part of the input of a call.
 func (x *Executor) moveFunds(from, to *common.Address, asset uint32, amount *uint256.Int, memo []byte) error {
 	available := x.getBalance(from, asset)
-	if available.Lt(amount) {
+	switch {
+	case !available.Lt(amount):
+		available.Sub(available, amount)
+	case *from == x.result.Sender && !x.hasMovedFrozenFunds:
 		return x.newFundsError(from, asset, *amount, *available)
+	default:
+		x.deferError(x.newFundsError(from, asset, *amount, *available))
+		available.Clear()
 	}
-	available.Sub(available, amount)
 	x.addTransfer(from, to, asset, amount, memo)
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // Anybody may read the status of a hash, and the salts of a payment's transfers follow from its bytes. So the terms of
@@ -26,30 +26,75 @@ func TestExpiryDependsOnTheSignatureOfItsHold(t *testing.T) {
 	require.NotEqual(t, hashes[0], hashes[1])
 }
 
-// The last call of each envelope fails for any balance of alice, so a probe leaves no trace.
-func TestKnownIssueRefusalShowsTheBalanceToWhoeverMayTakeIt(t *testing.T) {
-	const probedAmount = 100
-	for sender, calls := range map[common.Address][]envelope.Call{
-		bob: {newCall(dollar, "transferFrom", alice, bob, probedAmount)},
-		authority: {
-			newCall(contract.AuthorityAddress, "freeze", alice),
-			newCall(contract.AuthorityAddress, "moveFrozenFunds", alice, authority, dollar),
+// probeBalances returns the refusals of a send, an estimate and a call of sender, who may read only its own account.
+func probeBalances(t *testing.T, balance int, sender common.Address, calls []envelope.Call) []string {
+	c := newTestChain(t, nil)
+	c.createDollar(balance)
+	for _, spender := range []common.Address{bob, authority} {
+		c.mustSend(alice, newCall(dollar, "approve", spender, probedAmount))
+		c.mustSend(getAccount(4), newCall(dollar, "approve", spender, probedAmount))
+	}
+	isReadable := func(address common.Address) bool { return address == sender }
+	_, estimateError := rule.DryRun(c, c.getBlock(), &envelope.Envelope{Calls: calls}, sender, &sender, isReadable)
+	output, callError := rule.Call(c, c.getBlock(), sender, calls[0], isReadable)
+	_, sendError := c.send(sender, calls...)
+	require.Error(t, sendError, "a probe that executes leaves a trace")
+	return []string{sendError.Error(), fmt.Sprint(estimateError), fmt.Sprint(output, callError)}
+}
+
+const probedAmount = 100
+
+// Each envelope fails for any balance of alice, so a probe leaves no trace.
+func TestRefusalShowsNoBalanceToWhoeverMayTakeIt(t *testing.T) {
+	take := newCall(dollar, "transferFrom", alice, bob, probedAmount)
+	freeze := newCall(contract.AuthorityAddress, "freeze", alice)
+	move := newCall(contract.AuthorityAddress, "moveFrozenFunds", alice, authority, dollar)
+	spend, overspend := newCall(dollar, "transfer", getAccount(3), probedAmount), newCall(dollar, "transfer", bob, 1<<40)
+	takeFromEmpty, invalid := newCall(dollar, "transferFrom", getAccount(4), bob, 1), newCall(dollar, "name")
+	for name, test := range map[string]struct {
+		sender common.Address
+		calls  []envelope.Call
+	}{
+		"a spender overspends":                 {bob, []envelope.Call{take, overspend}},
+		"a spender's last call is invalid":     {bob, []envelope.Call{take, spend, invalid}},
+		"a spender debits an empty account":    {bob, []envelope.Call{take, takeFromEmpty}},
+		"the authority overspends":             {authority, []envelope.Call{freeze, move, overspend}},
+		"the authority overspends later":       {authority, []envelope.Call{freeze, move, spend, overspend}},
+		"the authority's last call is invalid": {authority, []envelope.Call{freeze, move, spend, invalid}},
+		"the authority holds the money": {
+			authority, []envelope.Call{freeze, move, newAuthorize(1, dollar, probedAmount, 10), takeFromEmpty},
 		},
 	} {
-		var refusals []string
-		for _, balance := range []int{probedAmount - 1, probedAmount} {
-			c := newTestChain(t, nil)
-			c.createDollar(balance)
-			c.mustSend(alice, newCall(dollar, "approve", bob, probedAmount))
-			_, err := c.send(sender, append(calls, newCall(dollar, "transfer", getAccount(3), 2*probedAmount))...)
-			require.Error(t, err)
-			refusals = append(refusals, err.Error())
+		expected := probeBalances(t, probedAmount, test.sender, test.calls)
+		for _, balance := range []int{0, probedAmount - 1, 1 << 30} {
+			require.Equal(t, expected, probeBalances(t, balance, test.sender, test.calls), "%s, balance %d", name, balance)
 		}
-		knownbug.ExpectFailure(t, "security-30", func() error {
-			if refusals[0] != refusals[1] {
-				return fmt.Errorf("the refusals of %s depend on the balance of another account: %q", sender, refusals)
-			}
-			return nil
-		})
 	}
+}
+
+// The size of the effects of moveFrozenFunds depends on the holds and on the length of the amount.
+func TestSizeOfTheEffectsShowsNoFrozenFunds(t *testing.T) {
+	calls := []envelope.Call{
+		newCall(contract.AuthorityAddress, "freeze", alice),
+		newCall(contract.AuthorityAddress, "moveFrozenFunds", alice, authority, dollar),
+		newCall(dollar, "transfer", bob, probedAmount),
+		{To: bob, Input: make([]byte, 75<<10)},
+	}
+	for id := range 240 {
+		calls = append(calls, newAuthorize(id, native, 1, 10))
+	}
+	require.Equal(t, probeBalances(t, 1, authority, calls), probeBalances(t, 1<<30, authority, calls))
+}
+
+func TestEstimateShowsTheLackOfFundsToTheOwner(t *testing.T) {
+	c := newTestChain(t, nil)
+	c.createDollar(probedAmount - 1)
+	c.mustSend(alice, newCall(dollar, "approve", bob, probedAmount))
+	take := newCall(dollar, "transferFrom", alice, bob, probedAmount)
+	_, err := rule.Call(c, c.getBlock(), bob, take, isAnyAddress)
+	require.ErrorIs(t, err, rule.ErrInsufficientFunds)
+	require.ErrorContains(t, err, alice.Hex())
+	_, err = c.send(bob, take)
+	require.ErrorIs(t, err, rule.ErrInsufficientFunds)
+	require.Equal(t, probedAmount-1, c.getBalance(dollar, alice))
 }

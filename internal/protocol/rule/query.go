@@ -15,8 +15,10 @@ import (
 const reservedCode = 0xfe
 
 // Call answers eth_call: it returns the ABI-encoded output of one call by sender, which pays no fee. The output of a
-// transfer is empty. An error wraps the reason for which the call would be refused.
-func Call(state State, block Block, sender common.Address, call envelope.Call) ([]byte, error) {
+// transfer is empty. An error wraps the reason for which the call would be refused. isReadable is as for DryRun.
+func Call(
+	state State, block Block, sender common.Address, call envelope.Call, isReadable func(common.Address) bool,
+) ([]byte, error) {
 	x := &Executor{State: state, Block: block}
 	x.begin(nil, sender)
 	if block.IsReserved(&call.To) {
@@ -32,16 +34,21 @@ func Call(state State, block Block, sender common.Address, call envelope.Call) (
 	if err := x.executeCall(&call); err != nil {
 		return nil, err
 	}
+	if err := x.getReadableError(isReadable); err != nil {
+		return nil, err
+	}
 	return bytes.Clone(x.output), nil
 }
 
 // DryRun returns the effects that the calls of content would have, without memos. It ignores the signatures, the nonce,
 // the validity window and the fee caps. It charges the fee to feePayer, unless that is nil. An error wraps the reason
-// for which the payment would be refused.
+// for which the payment would be refused. The calls are taken to fit the funds of the accounts that they debit, unless
+// isReadable is true of all of those.
 //
 // For a payment of type 0 to 2, pass its one call and its access list: the gas is the same.
 func DryRun(
 	state State, block Block, content *envelope.Envelope, sender common.Address, feePayer *common.Address,
+	isReadable func(common.Address) bool,
 ) (*effects.Effects, error) {
 	x := &Executor{State: state, Block: block}
 	x.begin(nil, sender)
@@ -56,6 +63,9 @@ func DryRun(
 		return nil, err
 	}
 	if err := x.finishResult(len(content.Encode())); err != nil {
+		return nil, err
+	}
+	if err := x.getReadableError(isReadable); err != nil {
 		return nil, err
 	}
 	return x.cloneResult(), nil

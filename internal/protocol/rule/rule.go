@@ -116,6 +116,9 @@ func (x *Executor) ComputeEffects(payment *chain.Payment) (*effects.Effects, err
 	} else {
 		refusal.Reason = x.executePayment(payment, &refusal)
 	}
+	if refusal.Reason == nil && x.deferredError != nil {
+		refusal.Reason = errOtherFunds
+	}
 	if refusal.Reason != nil {
 		return nil, new(refusal)
 	}
@@ -261,8 +264,15 @@ func (x *Executor) finishResult(signedBytes int) error {
 		x.result.FirstLogIndex = x.State.GetRecord(effects.LogCountKey).GetLogCount(x.Block.Number)
 	}
 	limit := min(effects.MaxEncodedBytes, MaxRecordBytes-signedBytes)
-	if byteCount := x.result.CountEncodedBytes(); byteCount > limit {
-		return fmt.Errorf("%w: the effects take %d bytes, at most %d fit; send fewer calls", ErrLimit, byteCount, limit)
+	byteCount := x.result.CountEncodedBytes()
+	if byteCount <= limit {
+		return nil
 	}
+	err := fmt.Errorf("%w: the effects take %d bytes, at most %d fit; send fewer calls", ErrLimit, byteCount, limit)
+	if len(x.debitedAccounts) == 0 {
+		return err
+	}
+	// The size depends on the holds, the allowances and the balances of those accounts.
+	x.deferError(err)
 	return nil
 }

@@ -83,7 +83,8 @@ func TestInvalidCallsAreRefusedWithTheirReason(t *testing.T) {
 		require.ErrorContains(t, err, test.message)
 		require.ErrorContains(t, err, "(in calls[1])")
 		require.Equal(t, before, c.ledger.Checkpoint(), "a refusal changes nothing")
-		_, err = rule.DryRun(c, c.getBlock(), &envelope.Envelope{Calls: []envelope.Call{test.call}}, test.sender, nil)
+		content := &envelope.Envelope{Calls: []envelope.Call{test.call}}
+		_, err = rule.DryRun(c, c.getBlock(), content, test.sender, nil, isAnyAddress)
 		require.ErrorContains(t, err, test.message)
 	}
 }
@@ -150,7 +151,7 @@ func TestBeforeActivationCalldataIsAMemo(t *testing.T) {
 
 func TestWithoutAnAuthorityNobodyHasItsPowers(t *testing.T) {
 	c := newTestChain(t, func(genesis *chain.Genesis) { genesis.Authority = common.Address{} })
-	_, err := rule.Call(c, c.getBlock(), common.Address{}, newCreateAsset("Euro", "EUR"))
+	_, err := rule.Call(c, c.getBlock(), common.Address{}, newCreateAsset("Euro", "EUR"), isAnyAddress)
 	require.ErrorContains(t, err, "the chain has no authority")
 }
 

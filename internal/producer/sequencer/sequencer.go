@@ -254,8 +254,9 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 		recordBytes := s.chain.Ledger().BoundRecordBytes(request.Payment)
 		byteLimit, gasLimit := blockByteLimit, blockGasLimit
 		if request.isLarge() && s.block.byteCount > 0 {
-			// Half of each block stays free for small payments.
-			byteLimit, gasLimit = byteLimit/2, gasLimit/2
+			// Half of each block stays free for small payments. But recordBytes alone may exceed half of a low limit.
+			byteLimit = min(byteLimit, max(byteLimit/2, byteLimit/4+uint64(recordBytes)))
+			gasLimit /= 2
 		}
 		return uint64(batchBytes+recordBytes+chain.RunBytes) <= s.genesis.RecordByteLimit &&
 			uint64(s.block.byteCount+recordBytes) <= byteLimit && gasUsed+request.Payment.GasUsed <= gasLimit

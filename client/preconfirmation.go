@@ -95,7 +95,7 @@ const (
 	OutcomePending Outcome = "pending"
 	// OutcomeProvisionallyVoided means that a block that is not final yet voids the position.
 	OutcomeProvisionallyVoided Outcome = "provisionally voided"
-	// OutcomeHonored means that the final block holds the payment at the promised index.
+	// OutcomeHonored means that the final block holds the payment at the promised index, with the promised transfers.
 	OutcomeHonored Outcome = "honored"
 	// OutcomeVoided means that the final block publicly voids the position. The payment itself is
 	// sequenced again or rejected: see Client.GetPaymentStatus.
@@ -121,9 +121,9 @@ func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmatio
 		status = MergeStatus(status, c.sampleStatuses(ctx, preconfirmation.TransactionHash, max(1, minOutcomeSampleCount/len(c.gateways)), coversBlock))
 	}
 	if status.Position == promised && status.Status == StatusFinal {
-		return OutcomeHonored, nil
+		return c.compareFinalTransfers(ctx, preconfirmation)
 	}
-	if status.Position == promised && status.Status != StatusVoid {
+	if status.Position == promised && status.Status != StatusVoid && !slices.Contains(status.Voided, promised) {
 		return OutcomePending, nil
 	}
 	var marks []struct {
@@ -155,6 +155,40 @@ func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmatio
 		return OutcomeVoided, nil
 	}
 	return OutcomeBroken, nil
+}
+
+// compareFinalTransfers returns the outcome of a payment that is final at its promised position. After a void it may
+// have executed there again, on another state.
+func (c *Client) compareFinalTransfers(ctx context.Context, preconfirmation *Preconfirmation) (Outcome, error) {
+	promised := preconfirmation.Transfers
+	if promised == nil {
+		return OutcomeHonored, nil
+	}
+	header, err := c.fetchFinalHeader(ctx, preconfirmation.BlockNumber)
+	if err != nil {
+		return "", err
+	}
+	mark, hasMark := chain.GetVoidMark(header)
+	if !hasMark || uint64(mark.Index) > uint64(preconfirmation.TransactionIndex) {
+		return OutcomeHonored, nil
+	}
+	errNotFinal := fmt.Errorf("the gateway lacks the finality proof of %s", preconfirmation.TransactionHash)
+	for failureCount := 0; ; failureCount++ {
+		served, err := c.GetPaymentProof(ctx, preconfirmation.TransactionHash)
+		if err != nil {
+			return "", err
+		}
+		if served.Finality != nil {
+			final := served.Finality.Transfers
+			if final != nil && final.Count == promised.Count && final.Root == promised.Root {
+				return OutcomeHonored, nil
+			}
+			return OutcomeVoided, nil
+		}
+		if err := c.waitAfterMissingAnswer(ctx, failureCount, errNotFinal); err != nil {
+			return "", err
+		}
+	}
 }
 
 // fetchFinalHeader returns the number and the extra data of a block that is known to be final.

@@ -225,3 +225,41 @@ func TestProvenPaymentHasItsMemo(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "invoice 42", string(payment.Memo))
 }
+
+func TestOutcomeComparesTheTransfersAtThePromisedPosition(t *testing.T) {
+	marked := network.NewBranch()
+	marked.OpenSoloEpoch()
+	markedHeader := fmt.Sprintf(`{"extraData":"%#x"}`, marked.Seal().Seal().Header.Extra)
+	promised := &client.Preconfirmation{BlockNumber: 1, Transfers: &proof.Transfers{Count: 2, Root: common.Hash{1}}}
+	encodeProof := func(served any) string {
+		encoded, err := json.Marshal(served)
+		require.NoError(t, err)
+		return string(encoded)
+	}
+	const position = `"blockNumber":"0x1","transactionIndex":"0x0"`
+	const final = `{"status":"final","finalHeight":"0x9",` + position + `}`
+	const provisional = `{"status":"provisional",` + position + `,"voided":[{` + position + `}]}`
+	getFinality := func(root common.Hash) string {
+		return encodeProof(&proof.Finality{BlockNumber: 1, Transfers: &proof.Transfers{Count: 2, Root: root}})
+	}
+	for name, test := range map[string]struct {
+		status, header string
+		proofs         []string
+		expected       client.Outcome
+	}{
+		"no void mark":    {final, `{"extraData":"0x"}`, nil, client.OutcomeHonored},
+		"equal transfers": {final, markedHeader, []string{getFinality(common.Hash{1})}, client.OutcomeHonored},
+		"other transfers": {final, markedHeader, []string{getFinality(common.Hash{2})}, client.OutcomeVoided},
+		"the first proof is from a gateway on the abandoned chain": {
+			final, markedHeader, []string{encodeProof(promised), getFinality(common.Hash{2})}, client.OutcomeVoided,
+		},
+		"other transfers in a provisional block": {provisional, markedHeader, nil, client.OutcomeProvisionallyVoided},
+	} {
+		outcome, err := newClient(t, startScriptedGateway(t, map[string][]string{
+			"zanzibar_getStatus": {`{"finalHeight":"0x9"}`}, "zanzibar_getTransactionStatus": {test.status},
+			"zanzibar_getVoids": {"[]"}, "eth_getHeaderByNumber": {test.header}, "zanzibar_getPaymentProof": test.proofs,
+		})).GetOutcome(newContext(t), promised)
+		require.NoError(t, err, name)
+		assert.Equal(t, test.expected, outcome, name)
+	}
+}

@@ -28,7 +28,8 @@ type PaymentStatus struct {
 	Reason string
 	// ExecutedHash is set for StatusRejected if the same envelope is final with that other hash. The payment is made.
 	ExecutedHash common.Hash
-	// Voided lists the earlier positions of the payment that a void cancelled.
+	// Voided lists the earlier positions of the payment that a void cancelled. They include its current position if
+	// it was preconfirmed there with other transfers or logs.
 	Voided []Position
 	// FinalHeight is that of the node that answered. A payment with another status than StatusFinal is in no block up to it.
 	FinalHeight uint64

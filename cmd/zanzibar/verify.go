@@ -131,6 +131,7 @@ func (f *verifyFlags) verifyProof(command *cobra.Command, argument string) (err 
 	}
 	outcome, err := cluster.GetOutcome(ctx, &client.Preconfirmation{
 		TransactionHash: claim.TransactionHash, BlockNumber: claim.BlockNumber, TransactionIndex: claim.TransactionIndex,
+		Transfers: paymentProof.GetTransfers(),
 	})
 	if err == nil && paymentProof.Finality != nil && outcome != client.OutcomeHonored {
 		outcome, err = f.getFinalOutcome(ctx, cluster, claim)

@@ -255,7 +255,7 @@ func (q *StatusQuery) checkAbsence(record *chainview.PaymentRecord) error {
 
 // buildFinalRecord returns final, a record of the history, with what the view's record adds to it.
 func buildFinalRecord(final chainview.PaymentRecord, local *chainview.PaymentRecord) chainview.PaymentRecord {
-	final.Voided = slices.DeleteFunc(slices.Clone(local.Voided), func(slot chain.Slot) bool { return slot == final.Slot })
+	final.SetVoided(local.Voided)
 	// A producer's history may be ahead of the view.
 	final.FinalHeight, final.HasQuorum = max(local.FinalHeight, final.Slot.Block), local.HasQuorum
 	return final

@@ -269,7 +269,8 @@ func (c *paymentCatchUp) visitFork(from position, found *fork) (position, error)
 		for index := len(voided) - 1; index >= 0 && err == nil; index-- {
 			after := from
 			after.Head.Count = voided[index].slot.Index
-			err = c.visitAbandonedPayment(from, after, voided[index].payment, found)
+			// The notice is the verdict, also if the payment has its old slot.
+			err = c.visitAbandonedPayment(from, after, voided[index].payment, 0)
 		}
 		if err != nil {
 			return from, err

@@ -75,7 +75,7 @@ func (v *paymentVisitor) visitFork(from position, found *fork) (position, error)
 		for offset := len(payments) - 1; offset >= 0 && err == nil; offset-- {
 			after := from
 			if after.Head = newHeadBefore(entry, entry.FirstIndex+uint32(offset)); after.Head.getEnd().Compare(kept.getEnd()) >= 0 {
-				err = v.visitAbandonedPayment(from, after, &payments[offset], found)
+				err = v.visitAbandonedPayment(from, after, &payments[offset], found.finalHeight)
 			}
 		}
 	}
@@ -83,13 +83,13 @@ func (v *paymentVisitor) visitFork(from position, found *fork) (position, error)
 }
 
 // findRepeatedPrefix returns the head, on the new chain, after the first abandoned payments that it
-// holds at the same slots, or zero. They stay promised, and a later fork voids them.
+// holds at the same slots with the same outcomes, or zero. They stay promised, and a later fork voids them.
 func (v *paymentVisitor) findRepeatedPrefix(from position, found *fork) (head, error) {
 	entries, err := v.getEntries(found.slot.Block)
 	end := found.slot
 	for ; err == nil && end.Compare(from.Head.getEnd()) < 0; end.Index++ {
 		abandoned, held := chain.FindPayment(found.abandoned, end), chain.FindPayment(entries, end)
-		if abandoned == nil || held == nil || abandoned.Hash != held.Hash {
+		if abandoned == nil || !abandoned.HasSameOutcome(held) {
 			break
 		}
 	}
@@ -101,15 +101,15 @@ func (v *paymentVisitor) findRepeatedPrefix(from position, found *fork) (head, e
 }
 
 // visitAbandonedPayment emits a void for the payment at the end of after.Head, unless the reader
-// never received it or a final block holds it there.
-func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *chain.Payment, found *fork) error {
+// never received it or a final block up to finalHeight holds it there with the same outcome.
+func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *chain.Payment, finalHeight uint64) error {
 	slot := after.Head.getEnd()
 	if slot.Compare(from.Head.getEnd()) >= 0 || !v.isSelected(payment) {
 		return nil
 	}
-	if slot.Block <= found.finalHeight {
+	if slot.Block <= finalHeight {
 		entries, err := v.getEntries(slot.Block)
-		if held := chain.FindPayment(entries, slot); err != nil || held != nil && held.Hash == payment.Hash {
+		if err != nil || payment.HasSameOutcome(chain.FindPayment(entries, slot)) {
 			return err
 		}
 	}

@@ -207,3 +207,32 @@ func TestPreconfirmationsOfABusyReceiverPassItsFinalEvents(t *testing.T) {
 	reader.expect("payment 2/1 preconfirmed")
 	resumed.expect("payment 2/1 preconfirmed")
 }
+
+func TestPaymentWithOtherTransfersAtItsSlotIsVoid(t *testing.T) {
+	t.Parallel()
+	abandoned := network.NewBranch()
+	solo := abandoned.Fork(abandoned.Head())
+	lost := abandoned.AddSplit(0, 0, chainfixture.Transfer{Receiver: 1, Value: 50}).Payments()[0]
+	witness, lateWitness := startGateway(t, abandoned, Limits{}), startGateway(t, abandoned, Limits{})
+	start := options{"addresses": getAddresses(1), "fromBlock": 1}
+	live, late := witness.subscribe(t, "/", "payments", start), lateWitness.subscribe(t, "/", "payments", start)
+	live.expect("payment 1/0 preconfirmed")
+	late.expect("payment 1/0 preconfirmed")
+	beforeVoid := options{"addresses": getAddresses(1), "cursor": live.cursor}
+
+	solo.OpenSoloEpoch()
+	require.Equal(t, lost.Hash, solo.AddSplit(0, 0, chainfixture.Transfer{Receiver: 1, Value: 40}).Payments()[0].Hash)
+	solo.Seal()
+	witness.publishAll(solo)
+	live.expect("payment 1/0 void")
+
+	solo.OpenQuorumEpoch()
+	solo.AddNotices(chain.Notice{Hash: lost.Hash, Voided: chain.Slot{Block: 1}})
+	solo.Seal()
+	witness.publishAll(solo)
+	live.expect("payment 1/0 final")
+	lateWitness.publishAll(solo)
+	late.expect("payment 1/0 void", "payment 1/0 final")
+	restarted := startGateway(t, solo, Limits{})
+	restarted.subscribe(t, "/", "payments", beforeVoid).expect("payment 1/0 void", "void 1/0", "payment 1/0 final")
+}

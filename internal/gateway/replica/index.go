@@ -51,7 +51,7 @@ func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 				if !hasDisplaced {
 					displaced, hasDisplaced = listDisplacedEntries(tree, applied[len(applied)-1]), true
 				}
-				p.addVoids(displaced, entry, mark)
+				p.addVoids(displaced, tree.GetBlockEntries(entry), mark)
 			}
 		}
 	}
@@ -66,10 +66,11 @@ func listDisplacedEntries(tree *entrytree.Tree, tip *chain.Entry) []*chain.Entry
 	return tree.GetPath(fork.Sequence, tree.Best())
 }
 
-// addVoids records the payments of displaced at or after mark, which seal carries.
+// addVoids records the payments of displaced at or after mark, unless sealed, the block of mark, has their outcome.
 // They include solo batches, which a quorum epoch in the same block may have preconfirmed.
 // If the chains diverge before the solo open, mark.Index can lie inside a batch.
-func (p *paymentIndex) addVoids(displaced []*chain.Entry, seal *chain.Entry, mark chain.VoidMark) {
+func (p *paymentIndex) addVoids(displaced, sealed []*chain.Entry, mark chain.VoidMark) {
+	seal := sealed[len(sealed)-1]
 	first := sort.Search(len(displaced), func(index int) bool { return displaced[index].Block >= mark.Block })
 	for _, entry := range displaced[first:] {
 		if entry.Block != mark.Block {
@@ -77,7 +78,8 @@ func (p *paymentIndex) addVoids(displaced []*chain.Entry, seal *chain.Entry, mar
 		}
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
 			key, void := getKey(&payment.Hash), localVoid{chain.Slot{Block: entry.Block, Index: index}, seal.Position()}
-			if index >= mark.Index && !slices.Contains(p.voids[key], void) {
+			isVoid := index >= mark.Index && !payment.HasSameOutcome(chain.FindPayment(sealed, void.slot))
+			if isVoid && !slices.Contains(p.voids[key], void) {
 				p.voids[key] = append(p.voids[key], void)
 			}
 		}

@@ -92,7 +92,7 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 			record.BlockHash, record.BlockTime = seal.BlockHash, seal.Header.Time
 		}
 	}
-	record.Voided = r.listVoidedSlots(hash, record.Slot)
+	record.SetVoided(r.listVoidedSlots(hash))
 	if record.Payment != nil {
 		return record, true
 	}
@@ -112,11 +112,11 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 	return record, isDisplaced && revertedHeight >= r.GetUnindexedHeight() || r.GetUnindexedHeight() == 0
 }
 
-// listVoidedSlots returns the cancelled slots of a payment. Its current slot was honored, so it is not one.
-func (r *Replica) listVoidedSlots(hash common.Hash, current chain.Slot) []chain.Slot {
+// listVoidedSlots returns the cancelled slots of a payment. Its current slot is one if it had another outcome there.
+func (r *Replica) listVoidedSlots(hash common.Hash) []chain.Slot {
 	var slots []chain.Slot
 	add := func(slot chain.Slot) {
-		if slot != current && slot != (chain.Slot{}) && !slices.Contains(slots, slot) {
+		if slot != (chain.Slot{}) && !slices.Contains(slots, slot) {
 			slots = append(slots, slot)
 		}
 	}

@@ -121,3 +121,28 @@ func TestLongSoloChainBecomesFinalInLinearWork(t *testing.T) {
 	require.EqualValues(t, blockCount, r.View().Final.Block)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(blockCount*maxBytesPerBlock))
 }
+
+func TestSlotIsVoidOnlyIfItsTransfersDiffer(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	kept := quorum.AddSplit(1, 1, chainfixture.Transfer{Sender: 1, Value: 50})
+	changed := quorum.AddSplit(2, 2, chainfixture.Transfer{Sender: 2, Value: 50})
+	solo.OpenSoloEpoch()
+	solo.AddSplit(1, 1, chainfixture.Transfer{Sender: 1, Value: 50})
+	solo.AddSplit(2, 2, chainfixture.Transfer{Sender: 2, Value: 40})
+	seal := solo.Seal()
+	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultLimits, nil)
+	insertAll(r, quorum)
+	insertAll(r, solo)
+	r.ObservePositions(changed.Position(), chain.Position{})
+	r.Advance(nil)
+	r.SetSealed(seal.Position(), seal.Block)
+	r.Advance(nil)
+
+	for batch, expected := range map[*chain.Entry][]chain.Slot{kept: nil, changed: {{Block: 1, Index: 1}}} {
+		record, _ := r.GetPayment(batch.Payments()[0].Hash, false)
+		require.NotNil(t, record.Payment)
+		require.Equal(t, expected, record.Voided)
+	}
+}

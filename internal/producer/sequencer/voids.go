@@ -12,7 +12,8 @@ import (
 // maxCheckedVoidCount bounds the notices that one call looks up in the ledger, at nearly 1 µs each.
 const maxCheckedVoidCount = 8192
 
-// appendVoids adds a notice for each payment of voided that kept, a run of consecutive entries, lacks at its slot.
+// appendVoids adds a notice for each payment of voided that kept, a run of consecutive entries, lacks at its slot or
+// holds there with another outcome.
 func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.Notice {
 	paymentCount := 0
 	for _, entry := range voided {
@@ -22,7 +23,8 @@ func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.No
 	for _, entry := range voided {
 		for row, hash := range entry.Records().Hashes() {
 			slot := chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(row)}
-			if current := chain.FindPayment(kept, slot); current == nil || current.Hash != hash {
+			current := chain.FindPayment(kept, slot)
+			if current == nil || !current.HasSameOutcome(chain.FindPayment([]*chain.Entry{entry}, slot)) {
 				notices = append(notices, chain.Notice{Hash: hash, Voided: slot})
 			}
 		}

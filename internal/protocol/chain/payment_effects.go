@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -17,6 +18,19 @@ func (p *Payment) GetEffects(buffer *effects.Effects) *effects.Effects {
 	}
 	*buffer.SetPlainTransfer(&p.Sender, p.Nonce, p.GasUsed) = p.getPlainTransfer()
 	return buffer
+}
+
+// HasSameOutcome reports whether other, which may be nil, is the executed payment p with the same transfers and events.
+// On another chain those of one hash can differ: a capture may meet another hold, and moveFrozenFunds another balance.
+func (p *Payment) HasSameOutcome(other *Payment) bool {
+	if other == nil || other.Hash != p.Hash {
+		return false
+	}
+	if p.Effects == nil || other.Effects == nil {
+		return p.Effects == other.Effects
+	}
+	return slices.Equal(p.Effects.Transfers, other.Effects.Transfers) &&
+		slices.EqualFunc(p.Effects.Events, other.Effects.Events, effects.Event.Equal)
 }
 
 // GetExecutedGas returns the gas that the payment adds to its block once it has been executed.

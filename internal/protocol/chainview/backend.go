@@ -74,7 +74,8 @@ type PaymentRecord struct {
 	// Reason is set for StatusRejected, and so is RejectedSender unless the notice is of protocol version 1.
 	Reason         string
 	RejectedSender common.Address
-	// Voided lists the slots that the payment had and that a void mark cancelled.
+	// Voided lists the slots that the payment had and that a void mark cancelled. They include Slot if the payment
+	// had other transfers or events there.
 	Voided []chain.Slot
 	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
 	FinalHeight uint64

@@ -1,7 +1,9 @@
 package effects
 
 import (
+	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -36,6 +38,12 @@ func (e *Event) Accounts() iter.Seq[common.Address] {
 			}
 		}
 	}
+}
+
+// Equal reports whether both events are the same log at the same position.
+func (e Event) Equal(other Event) bool {
+	return e.Address == other.Address && e.TransferCount == other.TransferCount &&
+		slices.Equal(e.Topics, other.Topics) && bytes.Equal(e.Data, other.Data)
 }
 
 // hasMemoLog reports whether a transfer of an asset has a second log.

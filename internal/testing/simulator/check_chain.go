@@ -83,7 +83,7 @@ func (c *cluster) checkCertifiedBatches() {
 		for index, content := range chain.IteratePayments([]*chain.Entry{batch.Entry}) {
 			slot := chain.Slot{Block: batch.Block, Index: index}
 			c.checkSoloSeals(batch, content, slot)
-			if c.clients.byHash[content.Hash].finalSlot != slot {
+			if !content.HasSameOutcome(chain.FindPayment(block.Entries, slot)) {
 				c.checkVoid(batch, block, slot)
 				h.voids = append(h.voids, chain.Notice{Hash: content.Hash, Voided: slot})
 			}
@@ -105,7 +105,7 @@ func (c *cluster) checkSoloSeals(batch *entryRecord, content *chain.Payment, slo
 		for holder.FirstIndex > slot.Index {
 			holder = holder.parent
 		}
-		if held := chain.FindPayment([]*chain.Entry{holder.Entry}, slot); held == nil || held.Hash != content.Hash {
+		if held := chain.FindPayment([]*chain.Entry{holder.Entry}, slot); !content.HasSameOutcome(held) {
 			c.fail(CheckPosition, "%s neither honors nor voids the preconfirmed %s", formatEntry(seal.Entry), formatEntry(batch.Entry))
 		}
 	}

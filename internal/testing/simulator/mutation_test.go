@@ -167,7 +167,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a gateway does not report a provisional void",
-		patches: []patch{{"gateway/replica/index.go", "p.addVoids(displaced, entry, mark)", "_, _ = displaced, mark"}},
+		patches: []patch{{"gateway/replica/index.go", "p.addVoids(displaced, tree.GetBlockEntries(entry), mark)", "_, _ = displaced, mark"}},
 		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckVoidReport,
 	},
 	{

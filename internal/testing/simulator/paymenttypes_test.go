@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
@@ -192,4 +193,43 @@ func TestVoidedCaptureIsRejectedIfItsHoldHasExpired(t *testing.T) {
 	require.True(t, captures[1].isFinal())
 	held, _ := finalState{s.history.finalState}.GetAccount(contract.HoldsAddress)
 	require.Zero(t, held)
+}
+
+// The payer has signed two holds with one ID, and each chain executes another. The capture keeps its hash and its slot.
+func TestCaptureWithOtherAmountsAtItsSlotIsVoid(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		enableAuthority(parameters)
+		parameters.paymentPeriod = time.Hour
+	})
+	payer, payee, id := s.clients.wallets[1], s.clients.wallets[2], common.Hash{1}
+	var holds []*payment
+	for _, amount := range []int64{50, 40} {
+		holds = append(holds, s.newEnvelope(payer, nil, s.draftEnvelope(60, newCall(contract.HoldsAddress,
+			contract.Holds, "authorize", id, payee.address, common.Address{}, big.NewInt(amount), s.estimateUnixTime()+60))))
+	}
+	capture := s.newEnvelope(payee, nil, s.draftEnvelope(60,
+		newCall(contract.HoldsAddress, contract.Holds, "capture", payer.address, id, big.NewInt(30))))
+	survivor := s.findFollower()
+	healProducers, healLog := s.cut(survivor.toSet(), s.producers, false), s.cut(survivor.toSet(), s.gateways, false)
+	s.submit(survivor, chainview.GoalSealed, 5*time.Second, holds[1], capture)
+	leader := s.findLeader()
+	s.waitForAnswer(leader, holds[0])
+	promised := s.waitForAnswer(leader, capture).record
+	require.Equal(t, chainview.StatusPreconfirmed, promised.Status)
+	start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
+	s.advance(6 * time.Second)
+	healProducers()
+	start()
+	s.advance(time.Second)
+	healLog()
+	s.paymentPeriod = 50 * millisecond
+	s.generateLoad()
+	s.end()
+
+	require.Equal(t, promised.Slot, capture.finalSlot)
+	for n := range s.iterate(s.producers | s.gateways) {
+		record, _ := n.follower.machine.Replica().GetPayment(capture.Hash, false)
+		require.Equal(t, []chain.Slot{promised.Slot}, record.Voided, n)
+	}
 }

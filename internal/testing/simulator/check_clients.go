@@ -168,6 +168,8 @@ type promise struct {
 	slot    chain.Slot
 	// unreportedSince is when the node began to show a mark that voids slot without reporting that for the payment, or 0.
 	unreportedSince time.Duration
+	// certificate is the last one that the node has held for the slot, in proofArchiver.owed.
+	certificate *chain.Certificate
 }
 
 // checkPromises requires that a node reports the void of its own preconfirmation within voidTimeout of showing the mark.

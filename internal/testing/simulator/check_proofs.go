@@ -39,12 +39,19 @@ func (a *proofArchiver) PutCertificates(certificates chain.BlockCertificates) {
 
 // checkProofs requires that a node has archived a proof of each preconfirmation that it gave, once it shows that block as final.
 func (c *cluster) checkProofs(f *follower) {
+	for index := range f.proofs.owed {
+		given := &f.proofs.owed[index]
+		attached := f.machine.Replica().GetCertificates(given.slot.Block).Attached
+		if attached != nil && attached.Prefix.Position.Count > given.slot.Index {
+			given.certificate = attached
+		}
+	}
 	f.proofs.owed = slices.DeleteFunc(f.proofs.owed, func(given promise) bool {
 		isFinal := given.slot.Block <= f.getFinalHeight()
 		if !isFinal || given.payment.finalSlot != given.slot {
 			return isFinal
 		}
-		if f.node.isLight() && c.hasVoidMark(given.slot.Block) {
+		if f.node.isLight() && c.isCertificateVoided(given.certificate) {
 			// A detached certificate needs all payments of its block. This one still has its finality proof.
 			return true
 		}
@@ -53,5 +60,24 @@ func (c *cluster) checkProofs(f *follower) {
 			c.fail(CheckProof, "%s preconfirmed payment %s at %v, where it is final, and archived no certificate for it", f.node, given.payment, given.slot)
 		}
 		return isFinal
+	})
+}
+
+// isCertificateVoided reports whether the final block of certificate, which may be nil, has a void mark and leaves out
+// an entry that certificate names. Only its detached form then proves a payment.
+func (c *cluster) isCertificateVoided(certificate *chain.Certificate) bool {
+	if certificate == nil || !c.hasVoidMark(certificate.Prefix.Position.Block) {
+		return false
+	}
+	seal := c.history.blocks[certificate.Prefix.Position.Block].SealEntry().Position()
+	positions := []chain.Position{certificate.Prefix.Position}
+	for _, ack := range certificate.Acks {
+		positions = append(positions, ack.Prefix.Position)
+	}
+	return slices.ContainsFunc(positions, func(position chain.Position) bool {
+		if position.Sequence > seal.Sequence {
+			return !c.history.isAncestor(seal, position)
+		}
+		return !c.history.isAncestor(position, seal)
 	})
 }

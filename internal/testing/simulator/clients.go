@@ -282,7 +282,8 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 	if record.Status == chainview.StatusPreconfirmed {
 		f.preconfirmedAt = max(f.preconfirmedAt, made.startedAt)
 		f.promises = append(f.promises, &promise{payment: p, slot: record.Slot})
-		f.proofs.owed = append(f.proofs.owed, promise{payment: p, slot: record.Slot})
+		certificate := f.machine.Replica().GetCertificates(record.Slot.Block).Attached
+		f.proofs.owed = append(f.proofs.owed, promise{payment: p, slot: record.Slot, certificate: certificate})
 	}
 	switch {
 	case made.isAccepted() && p.acceptedAt == 0:

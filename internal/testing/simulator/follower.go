@@ -82,8 +82,8 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 		f.view = view
 		if !f.node.isLight() {
 			c.checkAccounts(f, view)
-			c.checkPromises(f)
 		}
+		c.checkPromises(f)
 		c.checkProofs(f)
 	}
 	for _, completion := range f.machine.TakeCompletions() {
@@ -118,7 +118,9 @@ func (f *follower) RequestBlock(number uint64) {
 			c.trace("%s installs the snapshot of block %d", n, final.Block)
 			if n.isLight() {
 				// It cannot detach the certificates of the blocks that it skips.
-				f.proofs.owed = nil
+				f.proofs.owed = slices.DeleteFunc(f.proofs.owed, func(given promise) bool {
+					return given.slot.Block <= final.Block
+				})
 			}
 			f.machine.InstallSnapshot(now, state, final)
 			f.machine.HandleBlock(now, nil)

@@ -21,7 +21,7 @@ type Completion struct {
 func (c *Completion) Run(storage *chain.Payment) {
 	record := c.Record
 	if c.batch != nil {
-		c.batch.Records().Decode(c.row, storage)
+		c.batch.Records().DecodeLike(c.row, c.Submission.Payment, storage)
 		record.Payment = storage
 	}
 	c.Submission.Done(record, c.Error)

@@ -74,13 +74,11 @@ func holdsEntry(view *chainview.View, entry *chain.Entry) bool {
 // trackBatch moves the tracked payments of a batch of the view to stageInChain.
 func (t *tracker) trackBatch(now monotime.Time, batch *chain.Entry) {
 	records := batch.Records()
-	hashes := records.Hashes()
-	for row := range hashes {
-		if t.outsideBuckets[getBucket(&hashes[row])] == 0 {
-			continue
-		}
-		p := t.byHash[hashes[row]]
-		if p == nil || p.stage == stageInChain {
+	prefixes := records.HashPrefixes()
+	t.outside.shrinkIfSparse()
+	for row := range prefixes {
+		p := t.outside.find(&prefixes[row], records, row)
+		if p == nil {
 			continue
 		}
 		p.batch, p.row, p.knownOrigin = batch, row, records.GetOrigin(row)

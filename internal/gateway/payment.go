@@ -1,13 +1,13 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -20,8 +20,7 @@ const (
 	// Payments that are parked at the leader leave 64 MiB of it to the others.
 	maxUnsequencedBytes = 64<<20 + wire.MaxParkedBytesPerOrigin
 	// maxWaiterCount bounds the calls that wait for one payment.
-	maxWaiterCount     = 1024
-	outsideBucketCount = 8192
+	maxWaiterCount = 1024
 	// verdictDelay is the time that a call reserves for the leader's refusal and its confirmation.
 	verdictDelay = 200 * time.Millisecond
 	// minVerdictTimeout lets a call with a shorter timeout still end with a verdict instead of "outcome unknown".
@@ -78,7 +77,10 @@ func (w waiter) getParkingDeadline() monotime.Time {
 // payment is a payment that this gateway has taken. It stays tracked until it is released, final or refused.
 type payment struct {
 	*chain.Payment
-	waiters []waiter
+	// prefix is that of Hash. It and nextOutside belong to tracker.outside.
+	prefix      hashindex.Prefix
+	nextOutside *payment
+	waiters     []waiter
 	// firstWaiter is the storage of waiters until a second call joins.
 	firstWaiter [1]waiter
 	stage       stage
@@ -96,8 +98,6 @@ type payment struct {
 	isLarge, isBufferedResend, isInWindow, isIndexed bool
 	// wasSentAfterDependencies is set once deferRefusal has queued a copy with no earlier dependency left.
 	wasSentAfterDependencies bool
-	// bucket is the payment's element of tracker.outsideBuckets.
-	bucket uint16
 	// isAccepted is set once any chain has held the payment, also a solo one. From then on this node sends it until it is final or rejected.
 	isAccepted bool
 	// wasStored is set once the view has held it at a committed slot, which is on two disks. Only then is a client told "accepted".
@@ -192,9 +192,8 @@ type tracker struct {
 	// outsideCount is the number of payments before stageInChain. outsideBytes is the memory of the clients' small ones
 	// among them, and outsideLargeBytes that of their large ones.
 	outsideCount, outsideBytes, outsideLargeBytes int
-	// outsideBuckets splits outsideCount by hash. Most payments of the chain came through other gateways, and
-	// their empty bucket saves a cache miss in byHash.
-	outsideBuckets [outsideBucketCount]int32
+	// outside holds the payments of outsideCount.
+	outside outsideTable
 
 	// lastOrder is the highest payment.order.
 	lastOrder    uint64
@@ -292,7 +291,7 @@ func (t *tracker) trackPayment(now monotime.Time, p *payment, first stage) {
 func (t *tracker) insertPayment(p *payment) {
 	t.byHash[p.Hash] = p
 	p.byteCount = len(p.Raw) + wire.TrackedExtraBytes
-	p.bucket = getBucket(&p.Hash)
+	p.prefix = hashindex.GetPrefix(&p.Hash)
 	p.isLarge = wire.IsLargePayment(p.Raw)
 }
 
@@ -301,10 +300,6 @@ func (t *tracker) assignOrder(p *payment) {
 	t.dependencies.remove(p)
 	t.lastOrder++
 	p.order = t.lastOrder
-}
-
-func getBucket(hash *common.Hash) uint16 {
-	return binary.LittleEndian.Uint16(hash[:]) % outsideBucketCount
 }
 
 func (t *tracker) activateTimers(p *payment) {
@@ -318,7 +313,6 @@ func (t *tracker) countOutside(p *payment, sign int) {
 	if p.stage >= stageInChain {
 		return
 	}
-	t.outsideBuckets[p.bucket] += int32(sign)
 	if t.outsideCount += sign; p.isAbandoned {
 		t.abandoned.outsideCount += sign
 	} else {
@@ -337,6 +331,12 @@ func (t *tracker) setStage(now monotime.Time, p *payment, next stage) {
 func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	if p.stage == next {
 		return
+	}
+	switch wasOutside, isOutside := p.stage < stageInChain, next < stageInChain; {
+	case isOutside && !wasOutside:
+		t.outside.add(p)
+	case wasOutside && !isOutside:
+		t.outside.remove(p)
 	}
 	t.countOutside(p, -1)
 	if p.stage == stageSent {

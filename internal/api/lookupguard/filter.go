@@ -27,7 +27,7 @@ type hashFilter struct {
 	capacity           int
 	maxGenerationCount int
 	hasEvicted         bool
-	// prefetched keeps the compiler from removing the loads of addHashes.
+	// prefetched keeps the compiler from removing the loads of addPrefixes.
 	prefetched uint64
 }
 
@@ -35,20 +35,20 @@ func newHashFilter(maxGenerationCount int) hashFilter {
 	return hashFilter{capacity: generationHashCount, maxGenerationCount: maxGenerationCount}
 }
 
-// locateBits returns the bucket of hash, and the 6-bit numbers of its bits in the bucket's words.
-func locateBits(hash *common.Hash) (bucketIndex, bitNumbers uint64) {
-	key := uint64(hashindex.NewKey(hash[:]))
+// locateBits returns the bucket of a hash, and the 6-bit numbers of its bits in the bucket's words.
+func locateBits(prefix hashindex.Prefix) (bucketIndex, bitNumbers uint64) {
+	key := uint64(hashindex.NewKey(prefix[:]))
 	return key % generationBucketCount, key / generationBucketCount
 }
 
-func (f *hashFilter) add(hash *common.Hash) {
+func (f *hashFilter) add(prefix hashindex.Prefix) {
 	if len(f.generations) == 0 || f.newestCount == f.capacity {
 		if len(f.generations) == f.maxGenerationCount {
 			f.generations, f.hasEvicted = slices.Delete(f.generations, 0, 1), true
 		}
 		f.generations, f.newestCount = append(f.generations, make([]bucket, generationBucketCount)), 0
 	}
-	bucketIndex, bitNumbers := locateBits(hash)
+	bucketIndex, bitNumbers := locateBits(prefix)
 	target := &f.generations[len(f.generations)-1][bucketIndex]
 	for index := range target {
 		target[index] |= 1 << (bitNumbers % 64)
@@ -57,25 +57,25 @@ func (f *hashFilter) add(hash *common.Hash) {
 	f.newestCount++
 }
 
-// addHashes loads the buckets of some hashes before it changes them, so that their cache misses overlap.
-func (f *hashFilter) addHashes(hashes []common.Hash) {
-	for chunk := range slices.Chunk(hashes, prefetchCount) {
+// addPrefixes loads the buckets of some hashes before it changes them, so that their cache misses overlap.
+func (f *hashFilter) addPrefixes(prefixes []hashindex.Prefix) {
+	for chunk := range slices.Chunk(prefixes, prefetchCount) {
 		if count := len(f.generations); count > 0 {
 			var loaded uint64
 			for index := range chunk {
-				bucketIndex, _ := locateBits(&chunk[index])
+				bucketIndex, _ := locateBits(chunk[index])
 				loaded |= f.generations[count-1][bucketIndex][0]
 			}
 			f.prefetched = loaded
 		}
 		for index := range chunk {
-			f.add(&chunk[index])
+			f.add(chunk[index])
 		}
 	}
 }
 
 func (f *hashFilter) mayContain(hash *common.Hash) bool {
-	bucketIndex, bitNumbers := locateBits(hash)
+	bucketIndex, bitNumbers := locateBits(hashindex.GetPrefix(hash))
 	return slices.ContainsFunc(f.generations, func(generation []bucket) bool {
 		for index, word := range &generation[bucketIndex] {
 			if word>>(bitNumbers>>(6*index)%64)&1 == 0 {

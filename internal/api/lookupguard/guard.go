@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
@@ -89,11 +90,12 @@ func (g *Guard) addNewBlocks(ctx context.Context, source Source) {
 
 func (g *Guard) addBlock(block *chain.Block) {
 	for _, entry := range block.Entries {
-		hashes := entry.Records().Hashes()
 		intentIDs, _ := entry.Records().ListIntents()
 		g.mu.Lock()
-		g.mu.filter.addHashes(hashes)
-		g.mu.filter.addHashes(intentIDs)
+		g.mu.filter.addPrefixes(entry.Records().HashPrefixes())
+		for index := range intentIDs {
+			g.mu.filter.add(hashindex.GetPrefix(&intentIDs[index]))
+		}
 		g.mu.Unlock()
 	}
 	g.mu.Lock()

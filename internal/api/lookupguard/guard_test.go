@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
@@ -76,7 +77,7 @@ func TestAbsenceNeedsEveryBlock(t *testing.T) {
 func TestFullGenerationHasNoFalseNegativeAndFewFalsePositives(t *testing.T) {
 	filter := newHashFilter(1)
 	for number := range generationHashCount {
-		filter.add(new(buildHash(number)))
+		filter.add(hashindex.GetPrefix(new(buildHash(number))))
 	}
 	const sampleCount = 100_000
 	falsePositiveCount := 0

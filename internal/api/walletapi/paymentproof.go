@@ -78,11 +78,15 @@ func (a *api) buildFinalityProof(call *jsonrpc.Call, record *locatedPayment) (*p
 	if err != nil {
 		return nil, err
 	}
-	load := &blockLoad{api: a, call: call}
-	defer load.finish()
-	finality, err := a.proofs.BuildFinality(seal, certificate.Signatures, record.Slot.Index, func() ([]*chain.Entry, error) {
-		return load.getFinalEntries(call.Context(), seal.Block)
-	})
+	var finality *proof.Finality
+	if block := a.getHeldView().GetFinalBlock(seal.Block); block != nil && block.SealEntry().Hash == seal.Hash {
+		finality, err = a.proofs.BuildHeldFinality(block, certificate.Signatures, record.Slot.Index)
+	} else {
+		load := &blockLoad{api: a, call: call}
+		defer load.finish()
+		finality, err = a.proofs.BuildFinality(seal, certificate.Signatures, record.Slot.Index,
+			func() ([]*chain.Entry, error) { return load.getFinalEntries(call.Context(), seal.Block) })
+	}
 	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.leaf {
 		return nil, fmt.Errorf("%w: block %d of the history does not hold the payment at index %d", chainview.ErrUnavailable, seal.Block, record.Slot.Index)
 	}

@@ -78,6 +78,7 @@ func (a *api) buildProof(call *jsonrpc.Call, record *locatedPayment) (*proof.Pre
 	}
 	found, err := a.backend.FindCertificate(call.Context(), record.Slot, record.leaf)
 	var preconfirmation *proof.Preconfirmation
+	heldEntries := a.getHeldView().GetEntries(record.Slot.Block)
 	switch {
 	case err != nil || found.IsEmpty() && record.Status != chainview.StatusPreconfirmed:
 		return nil, err
@@ -85,6 +86,8 @@ func (a *api) buildProof(call *jsonrpc.Call, record *locatedPayment) (*proof.Pre
 		return nil, errProofWithheld
 	case len(found.Detached) > 0:
 		preconfirmation, err = a.proofs.BuildDetached(found.Detached[0], record.Slot.Index)
+	case len(heldEntries) > 0:
+		preconfirmation, err = a.proofs.Build(heldEntries, found.Attached, record.Slot.Index)
 	default:
 		load := &blockLoad{api: a, call: call}
 		defer load.finish()

@@ -31,6 +31,12 @@ const (
 // seeds keep a sender from choosing hashes that share a bucket. They affect no result.
 var seeds = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
 
+// Prefix is the start of a hash. The index reads no more of it.
+type Prefix [8]byte
+
+// GetPrefix returns the Prefix of hash.
+func GetPrefix(hash *common.Hash) Prefix { return Prefix(hash[:len(Prefix{})]) }
+
 // Key is the scrambled start of a hash. Different hashes may have the same Key.
 type Key uint64
 
@@ -82,8 +88,19 @@ func (x *Index) GetNextOrdinal() uint64 { return x.addedCount + 1 }
 
 // Add appends an element for each of hashes.
 func (x *Index) Add(hashes []common.Hash) {
-	var keys [prefetchCount]Key
+	var prefixes [prefetchCount]Prefix
 	for chunk := range slices.Chunk(hashes, prefetchCount) {
+		for offset := range chunk {
+			prefixes[offset] = GetPrefix(&chunk[offset])
+		}
+		x.AddPrefixes(prefixes[:len(chunk)])
+	}
+}
+
+// AddPrefixes is Add for the hashes that start with prefixes.
+func (x *Index) AddPrefixes(prefixes []Prefix) {
+	var keys [prefetchCount]Key
+	for chunk := range slices.Chunk(prefixes, prefetchCount) {
 		newest := x.reserve(len(chunk))
 		for offset := range chunk {
 			keys[offset] = NewKey(chunk[offset][:])

@@ -26,7 +26,7 @@ func (b *indexedBatch) getSlot(row int) chain.Slot {
 // names belongs to a batch that removeFrom has removed.
 func (b *indexedBatch) matchName(offset int, hash *common.Hash) (row int, isMatch bool) {
 	if offset < b.records.Len() {
-		return offset, b.records.Hashes()[offset] == *hash
+		return offset, b.records.HasHash(offset, hash)
 	}
 	offset -= b.records.Len()
 	intentIDs, rows := b.records.ListIntents()
@@ -52,7 +52,7 @@ func (l *batchList) add(records *chain.RecordTable, height uint64) {
 		return
 	}
 	l.batches = append(l.batches, indexedBatch{records: records, firstOrdinal: l.index.GetNextOrdinal(), height: height})
-	l.index.Add(records.Hashes())
+	l.index.AddPrefixes(records.HashPrefixes())
 	intentIDs, _ := records.ListIntents()
 	l.index.Add(intentIDs)
 }

@@ -247,6 +247,8 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	blockByteLimit, blockGasLimit := schedule.GetBlockByteLimit(header.Block), schedule.GetBlockGasLimit(header.Block)
 	s.chain.Ledger().SelectBlock(&header)
 	batchBytes, gasUsed := chain.BatchOverheadBytes+chain.BoundSubtreeRootBytes(MaxBatchRequestCount), header.GasUsed
+	// batchBytes always includes the hash prefix of the next payment.
+	batchBytes += chain.HashPrefixBytes
 	fits := func(request *Request) bool {
 		if request.isLarge() && s.isLargeHeld {
 			return false
@@ -267,7 +269,7 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	var expiryBytes, callCount int
 	s.payments, expiryBytes = s.expireHolds(&header, blockByteLimit, s.payments[:0])
 	s.block.byteCount += expiryBytes
-	batchBytes += expiryBytes + min(len(s.payments), 1)*chain.RunBytes
+	batchBytes += expiryBytes + min(len(s.payments), 1)*chain.RunBytes + len(s.payments)*chain.HashPrefixBytes
 	firstRefusal := len(s.refused)
 	for takenCount := range MaxBatchRequestCount {
 		if takenCount%ledger.PrefetchPaymentCount == 0 {
@@ -287,6 +289,7 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 		if s.execute(now, request) {
 			recordBytes := chain.GetBatchRecordBytes(request.Payment)
 			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
+			batchBytes += chain.HashPrefixBytes
 			if len(s.payments) == 0 || s.payments[len(s.payments)-1].Origin != request.Payment.Origin {
 				batchBytes += chain.RunBytes
 			}

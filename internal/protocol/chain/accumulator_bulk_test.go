@@ -27,7 +27,7 @@ func TestBatchesOfAnyLengthHaveTheReferenceRootsAndHash(t *testing.T) {
 		require.Equal(t, computeReferenceRoot(leaves), built.PaymentsRoot)
 		batch, err := DecodeEntry(built.Encoded)
 		require.NoError(t, err)
-		require.NoError(t, batch.DecodeBody())
+		require.NoError(t, batch.ScanBody())
 		subtreeRoots = append(subtreeRoots, batch.GetSubtreeRoots()...)
 
 		unsigned := built.Encoded[:len(built.Encoded)-len(Signature{})]

@@ -64,7 +64,7 @@ func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulato
 	header.PaymentsRoot = accumulator.Root()
 
 	origins := encodeRuns(payments)
-	buffer := beginBatch(&header, bodyBytes, len(origins)+len(subtreeRoots))
+	buffer := beginBatch(&header, bodyBytes, len(origins)+len(subtreeRoots)+measureHashPrefixes(len(payments)))
 	for index, payment := range payments {
 		length := uint32(len(payment.Raw))
 		if payment.Effects != nil {
@@ -80,6 +80,7 @@ func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulato
 	}
 	buffer = appendOptionalSection(buffer, sectionOrigins, origins)
 	buffer = appendOptionalSection(buffer, sectionSubtreeRoots, subtreeRoots)
+	buffer = appendHashPrefixes(buffer, copies)
 	entry := newUnsignedEntry(header, buffer)
 	entry.decodeOnce.Do(func() { entry.payments = copies })
 	entry.hasPayments.Store(true)
@@ -105,11 +106,15 @@ func (e *Entry) decodeBatch() ([]Payment, error) {
 		}
 	}
 	if e.hasRecords.Load() {
-		for row := range payments {
-			payments[row].Hash = e.records.hashes[row]
+		for row, hash := range e.records.Hashes() {
+			payments[row].Hash = hash
 		}
 	} else {
 		setHashes(payments)
+	}
+	err := e.checkHashPrefixes(payments)
+	if err != nil {
+		return nil, err
 	}
 	gasUsed := e.GasUsed
 	for index := len(payments) - 1; index >= 0; index-- {

@@ -104,7 +104,7 @@ func (b *Block) ScanPayments() iter.Seq2[uint32, *Payment] {
 			if isDecoded {
 				count = len(entry.payments)
 			} else {
-				count = entry.Records().Len()
+				count = len(entry.Records().Hashes())
 			}
 			for row := range count {
 				payment := &scratch

@@ -30,8 +30,8 @@ const (
 const (
 	// EntryOverheadBytes bounds the encoded size of an entry without the content of its section.
 	EntryOverheadBytes = sectionedHeaderBytes + sectionHeaderBytes + len(Signature{})
-	// BatchOverheadBytes bounds the encoded size of a batch without its records, runs and subtree roots.
-	BatchOverheadBytes = EntryOverheadBytes + 2*sectionHeaderBytes
+	// BatchOverheadBytes bounds the encoded size of a batch without its records, runs, subtree roots and hash prefixes.
+	BatchOverheadBytes = EntryOverheadBytes + 3*sectionHeaderBytes
 	// entryMemoryBytes and paymentMemoryBytes estimate the decoded structures and their index records.
 	entryMemoryBytes   = 450
 	paymentMemoryBytes = 220

@@ -21,9 +21,10 @@ const (
 	sectionNotices
 	sectionConfigChange
 	sectionSeal
-	// sectionOrigins and sectionSubtreeRoots may follow sectionPayments.
+	// The other sections may follow sectionPayments.
 	sectionOrigins
 	sectionSubtreeRoots
+	sectionHashPrefixes
 )
 
 const sectionHeaderBytes = 5
@@ -84,8 +85,8 @@ type entryBody struct {
 	// section is the type of the first section, and content its content.
 	section sectionType
 	content []byte
-	// origins and subtreeRoots are the checked contents of the optional sections.
-	origins, subtreeRoots []byte
+	// The others are the checked contents of the optional sections.
+	origins, subtreeRoots, hashPrefixes []byte
 }
 
 // getSection returns the first section of the entry.
@@ -136,12 +137,16 @@ func (e *Entry) getBody() (entryBody, error) {
 
 func (b *entryBody) setOptionalSection(header *EntryHeader, previous, section sectionType, content []byte) error {
 	isInOrder := b.section == sectionPayments && section > previous
+	paymentCount := header.Count - header.FirstIndex
 	switch {
 	case isInOrder && section == sectionOrigins:
 		b.origins = content
-		return checkRuns(content, header.Count-header.FirstIndex, len(b.content))
+		return checkRuns(content, paymentCount, len(b.content))
 	case isInOrder && section == sectionSubtreeRoots && len(content) == header.countSubtreeRoots()*common.HashLength:
 		b.subtreeRoots = content
+		return nil
+	case isInOrder && section == sectionHashPrefixes && len(content) == int(paymentCount)*HashPrefixBytes:
+		b.hashPrefixes = content
 		return nil
 	default:
 		return fmt.Errorf("a section of type %d with %d bytes follows type %d", section, len(content), previous)

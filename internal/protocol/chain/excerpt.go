@@ -126,8 +126,7 @@ func (x *Excerpt) buildRecordTable(header *EntryHeader) (*RecordTable, error) {
 		}
 		table.encoded = append(table.encoded, run.Records...)
 	}
-	table.hashes = make([]common.Hash, len(table.rows))
-	table.computeHashes()
+	table.computeMissingPrefixes()
 	return table, nil
 }
 

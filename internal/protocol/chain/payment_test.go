@@ -223,7 +223,7 @@ func TestLargestPaymentFitsSmallestLimits(t *testing.T) {
 	}))
 	require.NoError(t, err)
 	requireReferenceBehavior(t, payment.Raw)
-	require.Less(t, BatchOverheadBytes+RunBytes+GetBatchRecordBytes(payment), MinRecordByteLimit)
+	require.Less(t, BatchOverheadBytes+RunBytes+HashPrefixBytes+GetBatchRecordBytes(payment), MinRecordByteLimit)
 }
 
 func BenchmarkDecode(b *testing.B) {

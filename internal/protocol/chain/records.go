@@ -11,20 +11,23 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
-// RecordTable locates and hashes the payments of a batch, and decodes one only on demand. A replica needs no more for
-// the payments of other nodes. It is immutable, and holds no pointer per payment. It does not retain its Entry.
+// RecordTable locates the payments of a batch, and hashes or decodes one only on demand. A replica needs no more for
+// the payments of other nodes. It is safe for concurrent use, holds no pointer per payment, and does not retain its
+// Entry.
 //
 // Its methods take a row, from 0 up to Len.
 type RecordTable struct {
 	header EntryHeader
 	// encoded holds the records, at the offsets of rows.
-	encoded []byte
-	hashes  []common.Hash
-	rows    []recordRow
-	runs    []tableRun
+	encoded  []byte
+	prefixes []hashindex.Prefix
+	hashes   hashCache
+	rows     []recordRow
+	runs     []tableRun
 	// effectRows lists the rows whose payments have Effects.
 	effectRows []int
 	// intentIDs holds the intent ID of each of intentRows.
@@ -84,18 +87,20 @@ func (e *Entry) buildRecordTable() (*RecordTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	table.hashes = make([]common.Hash, len(table.rows))
 	if e.hasPayments.Load() {
-		for row := range table.hashes {
-			table.hashes[row] = e.payments[row].Hash
-		}
-	} else {
-		table.computeHashes()
+		table.hashes.fill(func() []common.Hash {
+			hashes := make([]common.Hash, len(e.payments))
+			for row := range hashes {
+				hashes[row] = e.payments[row].Hash
+			}
+			return hashes
+		})
 	}
+	table.computeMissingPrefixes()
 	return table, nil
 }
 
-// locateRecords returns the table of a batch without its hashes.
+// locateRecords returns the table of a batch without the prefixes that the batch does not record.
 func (e *Entry) locateRecords() (*RecordTable, error) {
 	body, err := e.getBody()
 	if err != nil {
@@ -106,6 +111,7 @@ func (e *Entry) locateRecords() (*RecordTable, error) {
 		return nil, fmt.Errorf("%d bytes cannot hold %d records", len(body.content), count)
 	}
 	table := &RecordTable{header: e.EntryHeader, encoded: body.content, rows: make([]recordRow, 0, count)}
+	table.prefixes = body.getHashPrefixes()
 	table.runs = make([]tableRun, 0, max(1, len(body.origins)/RunBytes))
 	offset, gasUsed := 0, uint64(0)
 	for run := range e.Runs() {
@@ -164,26 +170,11 @@ func (t *RecordTable) addEffectRow(row int, recorded *effects.Effects) {
 	}
 }
 
-func (t *RecordTable) computeHashes() {
-	const chunkLength = 64
-	var messages [chunkLength][]byte
-	for first := 0; first < len(t.rows); first += chunkLength {
-		count := min(chunkLength, len(t.rows)-first)
-		for index := range count {
-			messages[index] = t.GetRaw(first + index)
-		}
-		ComputeKeccaks(messages[:count], t.hashes[first:])
-	}
-}
-
 // Len returns the number of rows.
 func (t *RecordTable) Len() int { return len(t.rows) }
 
 // Block returns the number of the batch's block.
 func (t *RecordTable) Block() uint64 { return t.header.Block }
-
-// Hashes returns the hash of each row's payment. The caller must not modify them.
-func (t *RecordTable) Hashes() []common.Hash { return t.hashes }
 
 // ListEffectRows returns the rows whose payments have Effects. The caller must not modify them.
 func (t *RecordTable) ListEffectRows() []int { return t.effectRows }
@@ -193,7 +184,7 @@ func (t *RecordTable) ListIntents() (ids []common.Hash, rows []int) { return t.i
 
 // EstimateMemory returns the approximate number of bytes that the table retains.
 func (t *RecordTable) EstimateMemory() int {
-	const rowBytes = common.HashLength + int(unsafe.Sizeof(recordRow{}))
+	const rowBytes = common.HashLength + HashPrefixBytes + int(unsafe.Sizeof(recordRow{}))
 	return int(unsafe.Sizeof(*t)) + BatchOverheadBytes + len(t.encoded) + (len(t.rows)+len(t.intentRows))*rowBytes +
 		len(t.runs)*(RunBytes+int(unsafe.Sizeof(tableRun{})))
 }
@@ -240,7 +231,7 @@ func (t *RecordTable) GetEffects(row int, buffer *effects.Effects) *effects.Effe
 	location := &t.rows[row]
 	if location.receiverOffset == 0 {
 		var payment Payment
-		t.Decode(row, &payment)
+		t.decodeWithHash(row, &common.Hash{}, &payment)
 		return payment.GetEffects(buffer)
 	}
 	record := t.encoded[location.offset:]
@@ -270,24 +261,31 @@ func (t *RecordTable) decodeRecord(row int, record *batchRecord) {
 
 // Decode sets payment to that of a row, as Entry.Payments has it.
 func (t *RecordTable) Decode(row int, payment *Payment) {
+	hash := t.GetHash(row)
+	t.decodeWithHash(row, &hash, payment)
+}
+
+// DecodeLike is Decode for a row whose signed transaction is that of parsed. It does not read parsed.Sender.
+func (t *RecordTable) DecodeLike(row int, parsed, payment *Payment) {
+	location := &t.rows[row]
+	if location.receiverOffset == 0 {
+		t.decodeWithHash(row, &parsed.Hash, payment)
+		return
+	}
+	*payment = Payment{
+		Raw: parsed.Raw, Hash: parsed.Hash, Sender: common.Address(t.encoded[location.offset:]), To: parsed.To,
+		Value: parsed.Value, Nonce: parsed.Nonce, Memo: parsed.Memo, GasUsed: parsed.GasUsed, FeeCap: parsed.FeeCap,
+		CumulativeGasUsed: location.cumulativeGasUsed, Origin: t.GetOrigin(row),
+	}
+}
+
+func (t *RecordTable) decodeWithHash(row int, hash *common.Hash, payment *Payment) {
 	var record batchRecord
 	t.decodeRecord(row, &record)
 	record.fillPayment(payment)
-	payment.Hash = t.hashes[row]
+	payment.Hash = *hash
 	payment.CumulativeGasUsed = t.rows[row].cumulativeGasUsed
 	payment.Origin = t.GetOrigin(row)
-}
-
-// AppendLeaves appends Payment.ComputeLeaf of each row.
-func (t *RecordTable) AppendLeaves(leaves []common.Hash) []common.Hash {
-	first := len(leaves)
-	leaves = append(leaves, t.hashes...)
-	for _, row := range t.effectRows {
-		var payment Payment
-		t.Decode(row, &payment)
-		leaves[first+row] = payment.ComputeLeaf()
-	}
-	return leaves
 }
 
 // SelectByParty is IteratePayments for the payments with a party for which isSelected is true. Among bare transfers it
@@ -312,9 +310,10 @@ func (t *RecordTable) decodeIfSelected(row int, isSelected func(common.Address) 
 		return nil
 	}
 	var payment Payment
-	t.Decode(row, &payment)
+	t.decodeWithHash(row, &common.Hash{}, &payment)
 	for party := range payment.Parties() {
 		if isSelected(party) {
+			payment.Hash = t.GetHash(row)
 			return new(payment)
 		}
 	}

@@ -19,15 +19,23 @@ func requireTableMatchesPayments(t *testing.T, batch *Entry) {
 	require.NoError(t, received.ScanBody())
 	table := received.Records()
 	require.Len(t, batch.Payments(), table.Len())
-	require.Equal(t, table.Hashes(), batch.Records().Hashes())
-	leaves := table.AppendLeaves(nil)
+	middle := table.Len() / 2
+	leaves := table.AppendLeaves(table.AppendLeaves(nil, 0, middle), middle, table.Len())
 	for row, expected := range batch.Payments() {
 		index := batch.FirstIndex + uint32(row)
 		require.Equal(t, &expected, FindPayment([]*Entry{received}, Slot{Block: batch.Block, Index: index}))
 		require.Equal(t, index, table.GetIndex(row))
+		require.Equal(t, expected.Hash[:HashPrefixBytes], table.HashPrefixes()[row][:])
+		parsed, completed := Payment{Hash: expected.Hash}, Payment{}
+		if expected.Effects == nil {
+			require.NoError(t, parsed.Decode(expected.Raw))
+		}
+		table.DecodeLike(row, &parsed, &completed)
+		require.Equal(t, expected, completed)
 		require.Equal(t, expected.ComputeLeaf(), leaves[row])
 		require.Equal(t, expected.GetEffects(new(effects.Effects)), table.GetEffects(row, new(effects.Effects)))
 	}
+	require.Equal(t, table.Hashes(), batch.Records().Hashes())
 	require.False(t, received.hasPayments.Load(), "the table has decoded the whole batch")
 	require.Equal(t, batch.Payments(), received.Payments())
 }
@@ -54,6 +62,29 @@ func TestRecordTableMatchesTheDecodedPayments(t *testing.T) {
 	requireTableMatchesPayments(t, batch)
 	rows := batch.Records().rows
 	require.True(t, slices.ContainsFunc(rows, func(row recordRow) bool { return row.receiverOffset != 0 }))
+}
+
+func TestFewLookupsDoNotHashTheBatch(t *testing.T) {
+	batch := newBatchOfAllTypes(t)
+	received, err := DecodeEntry(batch.Encoded)
+	require.NoError(t, err)
+	table, hash := received.Records(), batch.Payments()[3].Hash
+	require.True(t, table.HasHash(3, &hash))
+	hash[common.HashLength-1]++
+	require.False(t, table.HasHash(3, &hash), "only the prefixes are equal")
+	require.False(t, table.hashes.isComplete.Load())
+	for row := range table.Len() {
+		require.Equal(t, batch.Payments()[row].Hash, table.GetHash(row))
+	}
+	require.True(t, table.hashes.isComplete.Load())
+}
+
+func TestDecodeBodyRefusesAWrongHashPrefix(t *testing.T) {
+	encoded := slices.Clone(newBatchOfAllTypes(t).Encoded)
+	encoded[len(encoded)-len(Signature{})-1]++
+	received, err := DecodeEntry(encoded)
+	require.NoError(t, err)
+	require.ErrorContains(t, received.DecodeBody(), "expected prefix")
 }
 
 func TestSelectByPartyMatchesHasParty(t *testing.T) {

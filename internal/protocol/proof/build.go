@@ -27,7 +27,7 @@ var (
 const maxCachedBlocks = 8
 
 // Build returns the proof for the payment at index. entries are the entries of one block so far,
-// from its first. It hashes the whole block: use a Cache for more than one proof.
+// from its first. Use a Cache for more than one proof.
 func Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
 	return new(Cache).Build(entries, certificate, index)
 }
@@ -41,8 +41,9 @@ type Cache struct {
 
 // treeKey names the payments of a block, or with a non-zero root those of a detached certificate.
 type treeKey struct {
-	block uint64
-	root  common.Hash
+	block    uint64
+	root     common.Hash
+	isSparse bool
 }
 
 type cachedTree struct {
@@ -52,13 +53,54 @@ type cachedTree struct {
 
 // Build is the function Build, but hashes only the payments that earlier calls have not seen.
 func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
-	return c.LoadAndBuild(certificate, index, func() ([]*chain.Entry, error) { return entries, nil })
+	err := checkCoverage(certificate, index)
+	if err == nil {
+		err = checkEntries(entries, certificate.Prefix.Position)
+	}
+	if err != nil {
+		return nil, err
+	}
+	payments, release := c.lockSparseTree(entries)
+	defer release()
+	return assemble(payments, certificate, index)
 }
 
-// LoadAndBuild is Build, but calls loadEntries only if the cached tree lacks a prefix of certificate. Concurrent calls share that load.
-func (c *Cache) LoadAndBuild(certificate *chain.Certificate, index uint32, loadEntries func() ([]*chain.Entry, error)) (*Preconfirmation, error) {
+// lockSparseTree returns the tree of entries, which are the start of a block. It is valid until release.
+func (c *Cache) lockSparseTree(entries []*chain.Entry) (_ *tree, release func()) {
+	cached := c.getTree(treeKey{block: entries[0].Block, isSparse: true})
+	cached.mutex.Lock()
+	cached.tree.attachEntries(entries)
+	return &cached.tree, func() {
+		cached.tree.detachEntries()
+		cached.mutex.Unlock()
+	}
+}
+
+func checkCoverage(certificate *chain.Certificate, index uint32) error {
 	if certificate == nil || index >= certificate.Prefix.Position.Count {
-		return nil, fmt.Errorf("%w: index %d", ErrNotCovered, index)
+		return fmt.Errorf("%w: index %d", ErrNotCovered, index)
+	}
+	return nil
+}
+
+// checkEntries fails unless entries are the start of the block of position, and have as many payments.
+func checkEntries(entries []*chain.Entry, position chain.Position) error {
+	if len(entries) == 0 || entries[len(entries)-1].Count < position.Count {
+		return fmt.Errorf("%w: %s", ErrEntriesMissing, position)
+	}
+	first, last := entries[0], entries[len(entries)-1]
+	if first.FirstIndex != 0 || first.Block != position.Block || last.Block != position.Block {
+		return fmt.Errorf("%w: the entries are not a prefix of block %d", ErrNotCovered, position.Block)
+	}
+	return nil
+}
+
+// LoadAndBuild is Build for a block that is not in memory. It hashes all of it, and calls loadEntries only if the
+// cached tree lacks a prefix of certificate. Concurrent calls share that load.
+func (c *Cache) LoadAndBuild(certificate *chain.Certificate, index uint32, loadEntries func() ([]*chain.Entry, error)) (*Preconfirmation, error) {
+	err := checkCoverage(certificate, index)
+	if err != nil {
+		return nil, err
 	}
 	position := certificate.Prefix.Position
 	cached := c.getTree(treeKey{block: position.Block})
@@ -68,17 +110,13 @@ func (c *Cache) LoadAndBuild(certificate *chain.Certificate, index uint32, loadE
 		return assemble(&cached.tree, certificate, index)
 	}
 	entries, err := loadEntries()
+	if err == nil {
+		err = checkEntries(entries, position)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(entries) == 0 || entries[len(entries)-1].Count < position.Count {
-		return nil, fmt.Errorf("%w: %s", ErrEntriesMissing, position)
-	}
-	last := entries[len(entries)-1]
-	if entries[0].FirstIndex != 0 || entries[0].Block != position.Block || last.Block != position.Block {
-		return nil, fmt.Errorf("%w: the entries are not a prefix of block %d", ErrNotCovered, position.Block)
-	}
-	cached.tree.update(entries, last.Prefix())
+	cached.tree.update(entries, entries[len(entries)-1].Prefix())
 	return assemble(&cached.tree, certificate, index)
 }
 
@@ -86,7 +124,7 @@ func (c *Cache) LoadAndBuild(certificate *chain.Certificate, index uint32, loadE
 func (c *Cache) BuildDetached(detached *chain.DetachedCertificate, index uint32) (*Preconfirmation, error) {
 	// The longest prefix identifies all the leaves.
 	longest := slices.MaxFunc(detached.Certificate.ListPrefixes(), compareCounts)
-	cached := c.getTree(treeKey{longest.Position.Block, longest.PaymentsRoot})
+	cached := c.getTree(treeKey{block: longest.Position.Block, root: longest.PaymentsRoot})
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	if cached.tree.getLeafCount() == 0 {
@@ -131,7 +169,7 @@ func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Pr
 	preconfirmation := &Preconfirmation{
 		Version:          selectVersion(members, nil),
 		Members:          members,
-		TransactionHash:  payments.leaves[index],
+		TransactionHash:  payments.getLeaf(index),
 		BlockNumber:      hexutil.Uint64(certificate.Prefix.Position.Block),
 		TransactionIndex: hexutil.Uint64(index),
 		Promise:          newStatement(certificate.Prefix, certificate.Signature),

@@ -62,17 +62,34 @@ func (c *Cache) BuildFinality(seal *chain.Entry, signatures []chain.FinalitySign
 			return nil, fmt.Errorf("%w: the entries are not those of block %d", ErrNotCovered, seal.Block)
 		}
 	}
+	return assembleFinality(&cached.tree, seal, signatures, index), nil
+}
+
+// BuildHeldFinality is BuildFinality for a block in memory, of which it hashes only a few payments.
+func (c *Cache) BuildHeldFinality(
+	block *chain.Block, signatures []chain.FinalitySignature, index uint32,
+) (*Finality, error) {
+	seal := block.SealEntry()
+	payments, release := c.lockSparseTree(block.Entries)
+	defer release()
+	if index >= seal.Count || !payments.hasPrefix(seal.Prefix()) {
+		return nil, fmt.Errorf("%w: index %d of the %d payments of block %d", ErrNotCovered, index, seal.Count, seal.Block)
+	}
+	return assembleFinality(payments, seal, signatures, index), nil
+}
+
+func assembleFinality(payments *tree, seal *chain.Entry, signatures []chain.FinalitySignature, index uint32) *Finality {
 	finality := &Finality{
 		Type: FinalityType, Version: selectVersion(hexutil.Uint64(seal.Members), nil), Members: hexutil.Uint64(seal.Members),
-		TransactionHash: cached.tree.leaves[index], BlockNumber: hexutil.Uint64(seal.Block),
+		TransactionHash: payments.getLeaf(index), BlockNumber: hexutil.Uint64(seal.Block),
 		TransactionIndex: hexutil.Uint64(index),
 		BlockHash:        seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),
-		Path: Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: cached.tree.buildPath(index, seal.Count)},
+		Path: Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: payments.buildPath(index, seal.Count)},
 	}
 	for _, signature := range signatures {
 		finality.Signatures = append(finality.Signatures, ProducerSignature{Producer: hexutil.Uint64(signature.Producer), Signature: signature.Signature[:]})
 	}
-	return finality, nil
+	return finality
 }
 
 func (v *Verifier) verifyFinality(f *Finality) error {

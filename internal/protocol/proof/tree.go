@@ -15,8 +15,11 @@ var subtreeLevel = bits.TrailingZeros32(chain.SubtreeLeafCount)
 
 // tree has the shape of chain.Accumulator, and gives the root of any prefix, and any path in it, with few hashes.
 // Batches supply the roots of their subtrees, so the nodes below those are hashed only for the paths that need them.
+//
+// A whole tree holds all leaves. A sparse one computes them from entries, a subtree at a time.
 type tree struct {
 	leaves []common.Hash
+	sparse sparseLeaves
 	// levels[level][index] is the root of the subtrees from index<<level up to (index+1)<<level.
 	levels [32][]common.Hash
 	// innerNodes holds the nodes that have been computed inside a subtree, by the subtree's number.
@@ -28,7 +31,19 @@ type tree struct {
 // subtreeNodes is in the order of a binary heap: the children of node n are 2n and 2n+1. An unknown node is zero.
 type subtreeNodes [chain.SubtreeLeafCount]common.Hash
 
-func (t *tree) getLeafCount() uint32 { return uint32(len(t.leaves)) }
+func (t *tree) getLeafCount() uint32 {
+	if entries := t.sparse.entries; entries != nil {
+		return entries[len(entries)-1].Count
+	}
+	return uint32(len(t.leaves))
+}
+
+func (t *tree) getLeaf(index uint32) common.Hash {
+	if t.sparse.entries != nil {
+		return t.sparse.getSubtree(index)[index%chain.SubtreeLeafCount]
+	}
+	return t.leaves[index]
+}
 
 // clear removes the leaves and keeps the memory.
 func (t *tree) clear() {
@@ -36,6 +51,8 @@ func (t *tree) clear() {
 	for level := range t.levels {
 		t.levels[level] = t.levels[level][:0]
 	}
+	t.sparse.entryHashes = t.sparse.entryHashes[:0]
+	clear(t.sparse.bySubtree)
 	clear(t.innerNodes)
 	clear(t.prefixRoots)
 }
@@ -88,7 +105,7 @@ func (t *tree) update(entries []*chain.Entry, prefix chain.Prefix) {
 	}
 	t.leaves = slices.Grow(t.leaves, int(prefix.Position.Count-t.getLeafCount()))
 	for _, entry := range entries[keptCount:] {
-		t.leaves = entry.Records().AppendLeaves(t.leaves)
+		t.leaves = entry.Records().AppendLeaves(t.leaves, 0, entry.Records().Len())
 		t.completeSubtrees(entry.GetSubtreeRoots())
 	}
 }
@@ -114,7 +131,7 @@ func (t *tree) hasPrefix(prefix chain.Prefix) bool {
 func (t *tree) computeRoot(start, end uint32) common.Hash {
 	leafCount := end - start
 	if leafCount == 1 {
-		return t.leaves[start]
+		return t.getLeaf(start)
 	}
 	if bits.OnesCount32(leafCount) != 1 {
 		return t.hashHalves(start, end)

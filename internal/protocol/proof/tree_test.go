@@ -13,6 +13,15 @@ import (
 
 // One tree follows a block that grows and forks, with batches that end inside and between subtrees.
 func TestTreeGivesValidPathsAcrossForks(t *testing.T) {
+	t.Run("whole", func(t *testing.T) {
+		checkTreeAcrossForks(t, func(payments *tree, entries []*chain.Entry) {
+			payments.update(entries, entries[len(entries)-1].Prefix())
+		})
+	})
+	t.Run("sparse", func(t *testing.T) { checkTreeAcrossForks(t, (*tree).attachEntries) })
+}
+
+func checkTreeAcrossForks(t *testing.T, update func(*tree, []*chain.Entry)) {
 	branch := chainfixture.NewNetwork(1).NewBranch()
 	open := branch.OpenQuorumEpoch()
 	pool := branch.AddTransfers(make([]chainfixture.Transfer, 300)...).Payments()
@@ -35,13 +44,17 @@ func TestTreeGivesValidPathsAcrossForks(t *testing.T) {
 		if random.IntN(3) == 0 {
 			continue
 		}
-		payments.update(entries, last.Prefix())
-		for index, payment := range chain.IteratePayments(entries) {
+		// A caller may hold an older view than the one before it.
+		held := entries[:len(entries)-random.IntN(min(3, len(entries)-1))]
+		last = held[len(held)-1]
+		update(&payments, held)
+		require.True(t, payments.hasPrefix(last.Prefix()))
+		for index, payment := range chain.IteratePayments(held) {
 			if random.IntN(20) == 0 {
 				root, isValid := foldPath(payment.Hash, index, 0, last.Count, payments.buildPath(index, last.Count))
 				require.True(t, isValid)
 				require.Equal(t, last.PaymentsRoot, root)
-				require.Equal(t, payment.Hash, payments.leaves[index])
+				require.Equal(t, payment.Hash, payments.getLeaf(index))
 			}
 		}
 	}

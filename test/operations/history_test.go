@@ -1,9 +1,7 @@
 package operations
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -12,33 +10,38 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
-// requireRepairOfAFlippedByte corrupts the first segment of a running producer, and waits for its original contents.
+// requireRepairOfAFlippedByte corrupts the first segment of a running producer, and waits until it is intact and has
+// all its original contents. A proof may arrive at any time, and then the segment is replaced and has more.
 func (c *cluster) requireRepairOfAFlippedByte(name string) {
+	const corruptCountMetric = "zanzibar_producer_scrub_corrupt_files_total"
 	var paths []string
 	require.Eventually(c.t, func() bool {
 		paths, _ = filepath.Glob(filepath.Join(c.getDataPath(name), "archive/blocks/000000000001-*.segment"))
 		return len(paths) > 0
 	}, waitTimeout, pollPeriod, "the first block file must become a segment")
-	expected, err := os.ReadFile(paths[0])
+	expected, err := archivetest.ReadSegment(paths[0])
 	require.NoError(c.t, err)
-	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-	require.NoError(c.t, err)
-	_, err = file.WriteAt([]byte{^expected[len(expected)/2]}, int64(len(expected)/2))
-	require.NoError(c.t, err)
-	require.NoError(c.t, file.Close())
 
 	start := time.Now()
-	require.Eventually(c.t, func() bool {
-		actual, _ := os.ReadFile(paths[0])
-		return bytes.Equal(expected, actual)
-	}, waitTimeout, pollPeriod, "%s must be repaired", paths[0])
+	// The copy for a late proof may have read the byte before its corruption.
+	for c.getMetric(name, corruptCountMetric) == 0 {
+		require.Less(c.t, time.Since(start), waitTimeout, "the corruption must be counted")
+		archivetest.CorruptFile(c.t, paths[0])
+		require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+			actual, err := archivetest.ReadSegment(paths[0])
+			require.NoError(t, err)
+			require.NoError(t, actual.CheckIncludes(expected))
+		}, waitTimeout, pollPeriod, "%s must be repaired", paths[0])
+	}
 	c.t.Logf("repaired after %s", time.Since(start))
 	require.Eventually(c.t, func() bool {
 		return c.getMetric(name, "zanzibar_producer_scrub_age_seconds") < time.Since(start).Seconds()
 	}, waitTimeout, pollPeriod)
-	assert.EqualValues(c.t, 1, c.getMetric(name, "zanzibar_producer_scrub_corrupt_files_total"))
+	assert.EqualValues(c.t, 1, c.getMetric(name, corruptCountMetric))
 }
 
 type finalPayment struct {

@@ -14,8 +14,10 @@ const storedCertificatePollPeriod = 250 * time.Millisecond
 func (s *sealer) archiveStoredCertificates(stored *producer.Stored, finalBlock uint64) error {
 	listed, err := stored.ListCertificates(finalBlock)
 	for _, certificates := range listed {
+		for _, detached := range certificates.Detached {
+			s.archive.PutDetachedCertificate(detached)
+		}
 		if certificates.Attached == nil {
-			s.archive.PutCertificates(certificates)
 			continue
 		}
 		// Only the stored block shows whether the final chain holds the certified entries.

@@ -30,6 +30,19 @@ func (s *Store) PutCertificates(certificates chain.BlockCertificates) {
 	}
 }
 
+// PutDetachedCertificate is PutCertificates for a certificate whose entries a void may have abandoned. If the stored
+// block has them, it is queued as attached: its payment hashes would make every producer rewrite the segment.
+func (s *Store) PutDetachedCertificate(detached *chain.DetachedCertificate) {
+	certificates := chain.BlockCertificates{Block: detached.Certificate.Prefix.Position.Block}
+	isAttached, err := s.blocks.ContainsPrefixes(certificates.Block, detached.Certificate.ListPrefixes())
+	if err == nil && isAttached {
+		certificates.Attached = detached.Certificate
+	} else {
+		certificates.Detached = []*chain.DetachedCertificate{detached}
+	}
+	s.PutCertificates(certificates)
+}
+
 func (s *Store) queueCertificates(certificates chain.BlockCertificates) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

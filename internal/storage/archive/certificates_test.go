@@ -16,6 +16,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/certupload"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -178,4 +180,48 @@ func TestUploadOfReplayedCertificatesEndsAtItsWorkLimit(t *testing.T) {
 	startedAt := time.Now()
 	answer := archivetest.PostUpload(archiveserver.NewHandler(producer.Store, producer), chain.MustEncodeRLP([]chain.BlockCertificates{{Block: 1, Detached: replayed}}))
 	require.Equal(t, chain.MustEncodeRLP([]uint64{}), answer.Body.Bytes(), "the upload took %s", time.Since(startedAt))
+}
+
+func TestDetachedCertificateOfAStoredBlockIsAttached(t *testing.T) {
+	t.Parallel()
+	cut := newCutChain(t)
+	honored := chain.DetachCertificate(cut.greater, cut.final.Blocks[1].Entries)
+	producer := startProducer(t, cut.final, Options{}).advance(1)
+	producer.PutDetachedCertificate(honored)
+	held, _, err := producer.readCertificates(1)
+	require.NoError(t, err)
+	require.Equal(t, cut.greater.Prefix, held.Attached.Prefix)
+	require.Empty(t, held.Detached)
+
+	producer.PutDetachedCertificate(cut.detached)
+	held, _, err = producer.readCertificates(1)
+	require.NoError(t, err)
+	require.Len(t, held.Detached, 1, "a void has cut its entries")
+
+	behind := startProducer(t, cut.final, Options{})
+	behind.PutDetachedCertificate(honored)
+	held, _, err = behind.readCertificates(1)
+	require.NoError(t, err)
+	require.Len(t, held.Detached, 1, "a void may still cut its block")
+}
+
+func TestRepairedSegmentAlsoHasTheProofsOfThePeer(t *testing.T) {
+	t.Parallel()
+	cut := newCutChain(t)
+	peer := startProducer(t, cut.final, Options{}).advance(1)
+	options := Options{scrubPause: time.Hour, sealDelay: time.Millisecond}
+	producer := startProducer(t, cut.final, options).advance(1).restart(newClient(cut.final, peer.endpoint))
+	producer.waitUntilSealed()
+	path := producer.findFile(datadir.BlocksName, "*.segment")
+	original, err := archivetest.ReadSegment(path)
+	require.NoError(t, err)
+
+	peer.PutDetachedCertificate(cut.detached)
+	archivetest.CorruptFile(t, path)
+	_, err = producer.blocks.Scrub(t.Context(), nil, history.AcceptEveryFile)
+	require.NoError(t, err)
+	archivetest.WaitUntil(t, func() bool {
+		repaired, err := archivetest.ReadSegment(path)
+		return err == nil && repaired.CheckIncludes(original) == nil && original.CheckIncludes(repaired) != nil
+	})
 }

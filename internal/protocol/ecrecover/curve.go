@@ -27,10 +27,22 @@ type jacobianPoint struct {
 func (p *jacobianPoint) copyLanes(lanes laneSet, source *affinePoint, z *field.Element) {
 	for ; lanes != 0; lanes &= lanes - 1 {
 		lane := bits.TrailingZeros64(uint64(lanes))
-		p.x.CopyLane(lane, &source.x, field.Plus)
-		p.y.CopyLane(lane, &source.y, field.Plus)
-		p.z.CopyLane(lane, z, field.Plus)
+		p.x.CopyLane(lane, &source.x)
+		p.y.CopyLane(lane, &source.y)
+		p.z.CopyLane(lane, z)
 	}
+}
+
+// pointSelection names two numbers of a table, and the sign of y, for each lane.
+type pointSelection struct {
+	signs              field.Signs
+	xIndexes, yIndexes field.Indexes
+}
+
+func (w *workspace) gatherPoint(result *affinePoint, table []field.Number, selection *pointSelection) {
+	w.unit.Gather(&result.x, table, &selection.xIndexes)
+	w.unit.Gather(&result.y, table, &selection.yIndexes)
+	w.unit.ApplySigns(&result.y, &selection.signs)
 }
 
 // doubleSum doubles w.sum. It negates both y and z of the usual formula, which saves a negation.
@@ -45,14 +57,13 @@ func (w *workspace) doubleSum() {
 	u.ComputeDoubleY(&p.y, threeXX, &p.x, minusFourXYY, twoYY)
 }
 
-// addToSum adds (x, y) to w.sum. It returns the temporary that holds the factor by which z grew, which is zero
-// if both points have the same x coordinate.
-func (w *workspace) addToSum(x, y *field.Element) *field.Element {
+// addToSum adds term to w.sum.
+func (w *workspace) addToSum(term *affinePoint) {
 	u, p := &w.unit, &w.sum
 	zz, deltaX, deltaY := &w.temporaries[0], &w.temporaries[1], &w.temporaries[2]
 	u.Square(zz, &p.z)
-	u.Multiply(deltaY, y, &p.z)
-	u.MultiplySubtract(deltaX, x, zz, &p.x)
+	u.Multiply(deltaY, &term.y, &p.z)
+	u.MultiplySubtract(deltaX, &term.x, zz, &p.x)
 	u.MultiplySubtract(deltaY, deltaY, zz, &p.y)
 	squared, cubed, scaledX := zz, &w.temporaries[3], zz
 	u.Square(squared, deltaX)
@@ -61,7 +72,6 @@ func (w *workspace) addToSum(x, y *field.Element) *field.Element {
 	u.Multiply(scaledX, &p.x, squared)
 	u.ComputeSumX(&p.x, deltaY, cubed, scaledX)
 	u.ComputeSumY(&p.y, deltaY, scaledX, &p.x, &p.y, cubed)
-	return deltaX
 }
 
 // scalePoint multiplies x by factor^2 and y by factor^3.

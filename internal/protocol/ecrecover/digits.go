@@ -25,37 +25,41 @@ const (
 // eisenstein is the number a + b*lambda, where lambda^2 = -1 - lambda.
 type eisenstein struct{ a, b int8 }
 
-// multipleFactors are the factors of the multiples in a multipleTable. Each differs from the previous one by a unit.
+// multipleFactors are the factors of the multiples in a multipleTable, in the order of multipleSums.
 var multipleFactors = [...]eisenstein{
-	{1, 0}, {2, 1}, {2, 0}, {3, 1}, {3, 2}, {3, 3}, {4, 4}, {4, 3}, {4, 2}, {4, 1}, {5, 2},
+	{1, 0}, {2, 1}, {2, 0}, {3, 1}, {3, 2}, {3, 3}, {4, 1}, {4, 2}, {4, 3}, {4, 4}, {5, 2},
 }
 
-// pointDigit is sign * lambda^rotation * multipleFactors[multipleIndex], unless its value is zero.
+// multipleSums holds, for each level of affine additions, the two digits that add up to each of its multipleFactors.
+var multipleSums = [...][][2]eisenstein{
+	{{{1, 0}, {1, 1}}},
+	{{{2, 1}, {0, -1}}, {{2, 1}, {1, 0}}, {{2, 1}, {1, 1}}, {{2, 1}, {1, 2}}},
+	{{{3, 1}, {1, 0}}, {{3, 1}, {1, 1}}, {{3, 2}, {1, 1}}, {{3, 3}, {1, 1}}, {{3, 1}, {2, 1}}},
+}
+
+// pointDigit is a unit times one of multipleFactors, unless its value is zero.
 type pointDigit struct {
-	value                   eisenstein
-	multipleIndex, rotation uint8
-	sign                    field.Sign
+	value eisenstein
+	// xIndex and yIndex select from a lane's part of the multipleTable.
+	xIndex, yIndex uint8
+	sign           field.Sign
 }
 
 // laneSet has bit i set for lane i.
 type laneSet uint64
 
-// pointWindow holds one digit of each lane.
-type pointWindow struct {
-	// x and y select from a multipleTable. A zero digit selects any entry.
-	x, y      field.Selection
-	zeroLanes laneSet
-}
+// pointWindow holds a recodingState for each lane.
+type pointWindow [BatchCount]recodingState
 
-// setDigit sets the digit of a lane that is not in p.zeroLanes.
-func (p *pointWindow) setDigit(lane int, digit *pointDigit) {
-	p.x.Indexes[lane] = digit.multipleIndex*rotationCount + digit.rotation
-	p.y.Indexes[lane] = digit.multipleIndex
-	p.y.Signs[lane] = digit.sign
-	if digit.value == (eisenstein{}) {
-		p.zeroLanes |= 1 << lane
-	}
-}
+// recodingState holds the residue of a digit, and above it the carries out of a and of b, which are 0 or 1.
+type recodingState uint8
+
+const (
+	residueCount = pointRadix * pointRadix
+	residueMask  = residueCount - 1
+	carryAShift  = 2*pointWindowBits + 1
+	carryBShift  = 2 * pointWindowBits
+)
 
 var (
 	beta = uint256.MustFromHex("0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee")
@@ -68,22 +72,36 @@ var (
 	reciprocalMinusB1 = divideByOrder(basisMinusB1)
 
 	digitsByResidue = buildDigits()
+	recodingSteps   = buildRecodingSteps()
 )
 
 func getResidue(a, b int64) int { return int(a&(pointRadix-1))*pointRadix + int(b&(pointRadix-1)) }
 
 // buildDigits returns the digit for each residue modulo pointRadix.
-func buildDigits() (digits [pointRadix * pointRadix]pointDigit) {
+func buildDigits() (digits [residueCount]pointDigit) {
 	for index, factor := range multipleFactors {
-		for rotation := range uint8(rotationCount) {
+		for rotation := range rotationCount {
 			for sign, value := range []eisenstein{field.Plus: factor, field.Minus: {-factor.a, -factor.b}} {
 				residue := getResidue(int64(value.a), int64(value.b))
-				digits[residue] = pointDigit{value, uint8(index), rotation, field.Sign(sign)}
+				digits[residue] = pointDigit{value, getXIndex(index, rotation), getYIndex(index), field.Sign(sign)}
 			}
 			factor = eisenstein{-factor.b, factor.a - factor.b}
 		}
 	}
 	return digits
+}
+
+// buildRecodingSteps returns the state after a window, by the carries of the state before it and the window's bits.
+func buildRecodingSteps() (steps [1 << 8]recodingState) {
+	for index := range int64(len(steps)) {
+		a := index>>carryAShift + index>>pointWindowBits%pointRadix
+		b := index>>carryBShift%2 + index%pointRadix
+		residue := getResidue(a, b)
+		digit := digitsByResidue[residue].value
+		carryA, carryB := (a-int64(digit.a))/pointRadix, (b-int64(digit.b))/pointRadix
+		steps[index] = recodingState(carryA<<carryAShift | carryB<<carryBShift | int64(residue))
+	}
+	return steps
 }
 
 // divideByOrder returns 2^384 * numerator / order, rounded down.
@@ -133,22 +151,19 @@ func splitWords(integer *uint256.Int) [3]int64 {
 func (w *workspace) recodePointScalar(lane int, scalar *uint256.Int) bool {
 	a, b := splitScalar(scalar)
 	wordsA, wordsB := splitWords(&a), splitWords(&b)
-	var carryA, carryB int64
+	var state recodingState
 	for word := range 2 {
 		bitsA, bitsB := wordsA[word], wordsB[word]
-		for window := range wordWindowCount {
-			carryA += bitsA & (pointRadix - 1)
-			carryB += bitsB & (pointRadix - 1)
-			digit := &digitsByResidue[getResidue(carryA, carryB)]
-			w.pointWindows[word*wordWindowCount+window].setDigit(lane, digit)
-			carryA = (carryA - int64(digit.value.a)) >> pointWindowBits
-			carryB = (carryB - int64(digit.value.b)) >> pointWindowBits
+		windows := w.pointWindows[word*wordWindowCount:][:wordWindowCount]
+		for index := range windows {
+			state = recodingSteps[state&^residueMask|recodingState(getResidue(bitsA, bitsB))]
+			windows[index][lane] = state
 			bitsA >>= pointWindowBits
 			bitsB >>= pointWindowBits
 		}
 	}
-	topA, topB := wordsA[2]+carryA, wordsB[2]+carryB
+	topA, topB := wordsA[2]+int64(state>>carryAShift), wordsB[2]+int64(state>>carryBShift%2)
+	w.pointWindows[pointWindowCount-1][lane] = recodingState(getResidue(topA, topB))
 	top := &digitsByResidue[getResidue(topA, topB)]
-	w.pointWindows[pointWindowCount-1].setDigit(lane, top)
 	return topA == int64(top.value.a) && topB == int64(top.value.b)
 }

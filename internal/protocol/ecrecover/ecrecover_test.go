@@ -176,7 +176,7 @@ func TestSparseScalars(t *testing.T) {
 	})
 }
 
-// Each request makes the sum equal or opposite to the next multiple of the generator, at one of the windows.
+// Each request makes the sum equal or opposite to the next term of the generator that the affine additions leave.
 func TestExceptionalAdditions(t *testing.T) {
 	forEachInstructionSet(t, func(t *testing.T, w *workspace) {
 		random := rand.NewChaCha8([32]byte{5})
@@ -184,10 +184,19 @@ func TestExceptionalAdditions(t *testing.T) {
 		nonce, generatorScalar := drawScalar(random), drawScalar(random)
 		w.recodeGeneratorScalar(0, *uint256.MustFromBig(generatorScalar))
 		inverseNonce := new(big.Int).ModInverse(nonce, bigOrder)
-		partialSum := new(big.Int)
+		var terms []*big.Int
 		for window, digits := range w.generatorDigits {
 			term := big.NewInt((2*int64(digits[0].index) + 1) * (1 - 2*int64(digits[0].sign)))
-			term.Lsh(term, uint(generatorWindowBits*window))
+			terms = append(terms, term.Lsh(term, uint(generatorWindowBits*window)))
+		}
+		for range levelCount {
+			for index := range len(terms) / 2 {
+				terms[index].Add(terms[index], terms[len(terms)-1-index])
+			}
+			terms = terms[:len(terms)-len(terms)/2]
+		}
+		partialSum := new(big.Int)
+		for _, term := range terms {
 			for _, target := range []*big.Int{term, new(big.Int).Neg(term)} {
 				scalar := multiplyScalars(new(big.Int).Sub(target, partialSum), inverseNonce)
 				requests = append(requests, newChosenRequest(nonce, scalar, generatorScalar))
@@ -196,6 +205,31 @@ func TestExceptionalAdditions(t *testing.T) {
 		}
 		require.Equal(t, generatorScalar, reduceScalar(partialSum))
 		require.Equal(t, len(requests), checkAmongValid(t, w, requests))
+	})
+}
+
+func TestAffineAdditionOfEqualXLeavesOnlyItsLaneToLibrary(t *testing.T) {
+	forEachInstructionSet(t, func(t *testing.T, w *workspace) {
+		const exceptionalLane = 5
+		w.recoverKeys(signRequests(t, rand.NewChaCha8([32]byte{10}), BatchCount))
+		operands := w.operands
+		additions := []addition{{&w.operands[0], &w.operands[1]}, {&w.operands[2], &w.operands[3]}}
+		w.runAdditions(additions)
+		expected := w.operands[0]
+		w.operands = operands
+		w.operands[3].x.CopyLane(exceptionalLane, &w.operands[2].x)
+		w.runAdditions(additions)
+		for lane := range BatchCount {
+			require.Equal(t, lane == exceptionalLane, w.needsLibrary[lane])
+			require.Equal(t, lane != exceptionalLane, expected.y.GetLane(lane) == w.operands[0].y.GetLane(lane))
+		}
+	})
+}
+
+func TestWrongScalarInverseGoesToLibrary(t *testing.T) {
+	forEachInstructionSet(t, func(t *testing.T, w *workspace) {
+		w.scalarInverter.scale.SetOne()
+		require.Equal(t, 40, checkInBatches(t, w, signRequests(t, rand.NewChaCha8([32]byte{11}), 40)))
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 
 // A multiple of the generator is a sum of one table entry for each window. All digits are odd, so none is zero.
 const (
-	generatorWindowBits  = 10
+	generatorWindowBits  = 12
 	generatorWindowCount = (256 + generatorWindowBits - 1) / generatorWindowBits
 	generatorEntryCount  = 1 << (generatorWindowBits - 1)
 )
@@ -22,14 +22,8 @@ type generatorDigit struct {
 	sign  field.Sign
 }
 
-// generatorTable holds (2*index + 1) * 2^(generatorWindowBits*window) times the generator.
-type generatorTable [generatorWindowCount][generatorEntryCount]struct {
-	// Each coordinate has one cache line.
-	x field.Number
-	_ [16]byte
-	y field.Number
-	_ [16]byte
-}
+// generatorTable holds x and y of (2*index + 1) * 2^(generatorWindowBits*window) times the generator.
+type generatorTable [generatorWindowCount][2 * generatorEntryCount]field.Number
 
 var getGeneratorTable = sync.OnceValue(func() *generatorTable {
 	table := new(generatorTable)
@@ -43,8 +37,8 @@ var getGeneratorTable = sync.OnceValue(func() *generatorTable {
 			points[index].Set(&points[index-1]).AddMixed(&step)
 		}
 		for index, point := range secp256k1.BatchJacobianToAffineG1(points) {
-			table[window][index].x = field.NewNumber(new(uint256.Int(point.X.Bits())))
-			table[window][index].y = field.NewNumber(new(uint256.Int(point.Y.Bits())))
+			table[window][2*index] = field.NewNumber(new(uint256.Int(point.X.Bits())))
+			table[window][2*index+1] = field.NewNumber(new(uint256.Int(point.Y.Bits())))
 		}
 		for range generatorWindowBits {
 			base.DoubleAssign()
@@ -77,24 +71,24 @@ func (w *workspace) recodeGeneratorScalar(lane int, scalar uint256.Int) {
 	}
 }
 
-// addGeneratorMultiple adds the generator times the number in w.generatorDigits to w.sum.
-func (w *workspace) addGeneratorMultiple() {
+// loadGeneratorTerms sets the first of w.operands to the table entries for w.generatorDigits.
+func (w *workspace) loadGeneratorTerms() {
 	table := getGeneratorTable()
 	// The table exceeds the core's cache. This loop is short enough for its misses to overlap.
 	var checksum uint64
 	for window := range table {
 		for _, digit := range w.generatorDigits[window][:w.unit.LaneCount] {
-			entry := &table[window][digit.index]
-			checksum += entry.x.Prefetch() + entry.y.Prefetch()
+			checksum += field.PrefetchPair((*[2]field.Number)(table[window][2*digit.index:]))
 		}
 	}
 	w.prefetchChecksum = checksum
+	selection := &w.selection
 	for window := range table {
 		for lane, digit := range w.generatorDigits[window][:w.unit.LaneCount] {
-			entry := &table[window][digit.index]
-			w.term.x.SetLane(lane, &entry.x, field.Plus)
-			w.term.y.SetLane(lane, &entry.y, digit.sign)
+			selection.xIndexes[lane] = 2 * uint32(digit.index)
+			selection.yIndexes[lane] = 2*uint32(digit.index) + 1
+			selection.signs.Set(lane, digit.sign)
 		}
-		w.addToSum(&w.term.x, &w.term.y)
+		w.gatherPoint(&w.operands[window], table[window][:], selection)
 	}
 }

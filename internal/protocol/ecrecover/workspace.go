@@ -1,6 +1,8 @@
 package ecrecover
 
 import (
+	"math/big"
+
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/holiman/uint256"
@@ -9,7 +11,7 @@ import (
 )
 
 // workspace holds the state of one pass, in which lane i serves request i. Lanes that are unused, or that need the
-// library, compute on arbitrary numbers. Only the two shared inversions combine lanes, and any number is safe there.
+// library, compute on arbitrary numbers. Only the shared inversions combine lanes, and any number is safe there.
 //
 // The allocator puts an object of this size at the start of a page, which aligns the unit and the elements.
 type workspace struct {
@@ -18,8 +20,18 @@ type workspace struct {
 	temporaries           [7]field.Element
 	sum, saved            jacobianPoint
 	point, term           affinePoint
-	multiples             multipleTable
 	one, minusSeven, beta field.Element
+	// operands and products belong to the affine additions.
+	operands [2 * maxAdditionCount]affinePoint
+	products [maxAdditionCount + 1]field.Element
+	// groups and groupProducts belong to invertLanes.
+	groups, groupProducts [BatchCount / field.GroupLaneCount]field.Element
+
+	selection pointSelection
+	multiples multipleTable
+
+	coordinateInverter batchInverter[fp.Element]
+	scalarInverter     batchInverter[fr.Element]
 
 	pointWindows    [pointWindowCount]pointWindow
 	generatorDigits [generatorWindowCount][BatchCount]generatorDigit
@@ -35,6 +47,12 @@ func newWorkspace(set *field.InstructionSet) *workspace {
 	w.one.SetAllLanes(uint256.NewInt(1))
 	w.minusSeven.SetAllLanes(new(uint256.Int).SubUint64(prime, 7))
 	w.beta.SetAllLanes(beta)
+	w.coordinateInverter = batchInverter[fp.Element]{
+		modulus: newModulus(prime), multiply: (*fp.Element).Mul, scale: fp.One(),
+	}
+	// Its results are in Montgomery form, so their product with a plain integer is a plain integer.
+	w.scalarInverter = batchInverter[fr.Element]{modulus: newModulus(order), multiply: (*fr.Element).Mul}
+	w.scalarInverter.scale.SetBigInt(new(big.Int).Lsh(big.NewInt(1), 256))
 	return w
 }
 
@@ -44,9 +62,11 @@ func (w *workspace) recoverKeys(requests []Request) {
 	w.unit.LaneCount = len(requests)
 	w.loadRequests(requests)
 	w.decompressPoint(requests)
-	w.buildMultiples()
+	w.addAffinePoints()
 	w.multiplyPoint()
-	w.addGeneratorMultiple()
+	for index := range generatorTermCount {
+		w.addToSum(&w.operands[index])
+	}
 	w.storeKeys()
 }
 
@@ -71,15 +91,19 @@ func (w *workspace) loadRequests(requests []Request) {
 		if !isUsual {
 			s[lane].SetOne()
 			digests[lane].SetOne()
-			r[lane].SetOne()
+			r[lane] = fr.Element{1}
 			continue
 		}
-		r[lane].SetBytes(request.Signature[:32])
-		w.point.x.SetLane(lane, new(field.NewNumber(&x)), field.Plus)
+		r[lane] = fr.Element(x)
+		w.point.x.SetLane(lane, new(field.NewNumber(&x)))
 	}
-	clear(w.pointWindows[:])
-	for lane, inverse := range fr.BatchInvert(r[:len(requests)]) {
-		// An element is in Montgomery form, so its product with a plain integer is a plain integer.
+	w.scalarInverter.values = r
+	w.scalarInverter.invertValues(len(requests))
+	for lane, inverse := range w.scalarInverter.values[:len(requests)] {
+		// A wrong inverse would give a wrong key that is on the curve.
+		if *new(fr.Element).Mul(&r[lane], &inverse) != (fr.Element{1}) {
+			w.needsLibrary[lane] = true
+		}
 		var pointScalar, generatorScalar fr.Element
 		pointScalar.Mul((*fr.Element)(&s[lane]), &inverse)
 		generatorScalar.Mul((*fr.Element)(&digests[lane]), &inverse)
@@ -99,29 +123,15 @@ func (w *workspace) decompressPoint(requests []Request) {
 	w.checkSquareRoot(&w.point.y, ySquared)
 	for lane := range requests {
 		y := w.point.y.GetLane(lane)
-		if byte(y[0]&1) != requests[lane].Signature[64] {
-			w.point.y.CopyLane(lane, &w.point.y, field.Minus)
-		}
+		w.selection.signs.Set(lane, field.Sign(byte(y[0])^requests[lane].Signature[64]))
 	}
+	w.unit.ApplySigns(&w.point.y, &w.selection.signs)
 }
 
 // storeKeys converts w.sum to affine coordinates.
 func (w *workspace) storeKeys() {
 	u := &w.unit
-	var z [BatchCount]fp.Element
-	for lane := range u.LaneCount {
-		integer := w.sum.z.GetLane(lane)
-		if integer.IsZero() {
-			w.needsLibrary[lane] = true
-		}
-		encoded := integer.Bytes32()
-		z[lane].SetBytes(encoded[:])
-	}
-	// BatchInvert leaves out zeros.
-	for lane, inverse := range fp.BatchInvert(z[:u.LaneCount]) {
-		integer := uint256.Int(inverse.Bits())
-		w.sum.z.SetLane(lane, new(field.NewNumber(&integer)), field.Plus)
-	}
+	w.invertLanes(&w.sum.z)
 	key := &w.sum.affinePoint
 	w.scalePoint(&key.x, &key.y, &w.sum.z)
 	// No input fails this check. It keeps a fault of the compiler or the CPU from naming a wrong sender.

@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	groupLaneCount = 8
-	halfLaneCount  = groupLaneCount / 2
+	// GroupLaneCount is the number of lanes in the widest vector.
+	GroupLaneCount = 8
+	halfLaneCount  = GroupLaneCount / 2
 	groupCount     = 4
 	// MaxLaneCount is the number of lanes in an Element.
-	MaxLaneCount = groupCount * groupLaneCount
+	MaxLaneCount = groupCount * GroupLaneCount
 
 	limbMask = 1<<limbBits - 1
 	// The top limb of a number below 2^256 has topLimbBits, and 2^256 is congruent to primeComplement.
@@ -40,7 +41,7 @@ type Element struct {
 	groups [groupCount]group
 }
 
-type group [limbCount][groupLaneCount]float64
+type group [limbCount][GroupLaneCount]float64
 
 // NewNumber converts an integer.
 func NewNumber(integer *uint256.Int) Number {
@@ -54,8 +55,10 @@ func NewNumber(integer *uint256.Int) Number {
 	}}
 }
 
-// Prefetch starts to load n into the cache. The caller must keep the result from being optimized away.
-func (n *Number) Prefetch() uint64 { return math.Float64bits(n.limbs[0]) }
+// PrefetchPair starts to load numbers into the cache. The caller must keep the result from being optimized away.
+func PrefetchPair(numbers *[2]Number) uint64 {
+	return math.Float64bits(numbers[0].limbs[0]) + math.Float64bits(numbers[1].limbs[limbCount-1])
+}
 
 // Sign is a factor of 1 or -1. The zero value is 1.
 type Sign uint8
@@ -67,41 +70,50 @@ const (
 
 var signFactors = [2]float64{Plus: 1, Minus: -1}
 
+// Signs holds a factor for each lane, which is 0 until it is set.
+type Signs struct{ factors [MaxLaneCount]float64 }
+
+// Set sets the factor of lane from the lowest bit of sign.
+func (s *Signs) Set(lane int, sign Sign) { s.factors[lane] = signFactors[sign&1] }
+
 func (e *Element) locateLane(lane int) (*group, uint) {
-	return &e.groups[uint(lane)/groupLaneCount], uint(lane) % groupLaneCount
+	return &e.groups[uint(lane)/GroupLaneCount], uint(lane) % GroupLaneCount
 }
 
-// SetLane sets lane to sign * number.
-func (e *Element) SetLane(lane int, number *Number, sign Sign) {
+// SetLane sets lane to number.
+func (e *Element) SetLane(lane int, number *Number) {
 	group, index := e.locateLane(lane)
-	factor := signFactors[sign&1]
-	group[0][index] = factor * number.limbs[0]
-	group[1][index] = factor * number.limbs[1]
-	group[2][index] = factor * number.limbs[2]
-	group[3][index] = factor * number.limbs[3]
-	group[4][index] = factor * number.limbs[4]
-	group[5][index] = factor * number.limbs[5]
+	group[0][index] = number.limbs[0]
+	group[1][index] = number.limbs[1]
+	group[2][index] = number.limbs[2]
+	group[3][index] = number.limbs[3]
+	group[4][index] = number.limbs[4]
+	group[5][index] = number.limbs[5]
 }
 
 // SetAllLanes sets every lane to integer.
 func (e *Element) SetAllLanes(integer *uint256.Int) {
 	number := NewNumber(integer)
 	for lane := range MaxLaneCount {
-		e.SetLane(lane, &number, Plus)
+		e.SetLane(lane, &number)
 	}
 }
 
-// CopyLane sets lane to sign times the same lane of source.
-func (e *Element) CopyLane(lane int, source *Element, sign Sign) {
+// CopyLane sets lane to the same lane of source.
+func (e *Element) CopyLane(lane int, source *Element) {
 	group, index := e.locateLane(lane)
 	sourceGroup, _ := source.locateLane(lane)
-	factor := signFactors[sign&1]
-	group[0][index] = factor * sourceGroup[0][index]
-	group[1][index] = factor * sourceGroup[1][index]
-	group[2][index] = factor * sourceGroup[2][index]
-	group[3][index] = factor * sourceGroup[3][index]
-	group[4][index] = factor * sourceGroup[4][index]
-	group[5][index] = factor * sourceGroup[5][index]
+	group[0][index] = sourceGroup[0][index]
+	group[1][index] = sourceGroup[1][index]
+	group[2][index] = sourceGroup[2][index]
+	group[3][index] = sourceGroup[3][index]
+	group[4][index] = sourceGroup[4][index]
+	group[5][index] = sourceGroup[5][index]
+}
+
+// CopyGroup sets the GroupLaneCount lanes of group index to those of group sourceIndex of source.
+func (e *Element) CopyGroup(index int, source *Element, sourceIndex int) {
+	e.groups[index] = source.groups[sourceIndex]
 }
 
 // GetLane returns the value of lane, from 0 to the prime minus 1.

@@ -65,7 +65,7 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 			for index := range in {
 				in[index] = drawElement(random)
 			}
-			var out [10]Element
+			var out [14]Element
 			u.Multiply(&out[0], in[0], in[1])
 			u.MultiplySubtract(&out[1], in[0], in[1], in[2])
 			u.MultiplyTimesMinus2(&out[2], in[0], in[1])
@@ -77,6 +77,10 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 			u.ComputeSumX(&out[8], in[0], in[1], in[2])
 			u.Copy(&out[9], in[3])
 			u.ComputeSumY(&out[9], in[0], in[1], in[2], &out[9], in[4])
+			u.MultiplyDifference(&out[10], in[0], in[1], in[2])
+			u.NegateSum(&out[11], in[0], in[1])
+			u.ComputeAffineX(&out[12], in[0], in[1], in[2])
+			u.ComputeAffineY(&out[13], in[0], in[1], in[2], in[3])
 			for lane := range u.LaneCount {
 				a, b, c := sumLimbs(t, in[0], lane), sumLimbs(t, in[1], lane), sumLimbs(t, in[2], lane)
 				d, e := sumLimbs(t, in[3], lane), sumLimbs(t, in[4], lane)
@@ -86,6 +90,8 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 					add(multiply(1, a, a), add(b, b)), add(multiply(1, a, add(b, c)), multiply(2, d, d)),
 					subtract(multiply(1, a, a), add(b, add(c, c))),
 					add(multiply(1, a, subtract(b, c)), multiply(-1, d, e)),
+					multiply(1, a, subtract(b, c)), new(big.Int).Neg(add(a, b)),
+					subtract(multiply(1, a, a), add(b, c)), subtract(multiply(1, a, subtract(b, c)), d),
 				} {
 					difference := subtract(sumLimbs(t, &out[index], lane), expected)
 					if difference.Mod(difference, prime).Sign() != 0 {
@@ -97,23 +103,39 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 	}
 }
 
-func TestSelectCopiesEachLane(t *testing.T) {
+func TestGatherReturnsWhatScatterStored(t *testing.T) {
 	if len(ListInstructionSets()) == 0 {
 		t.Skip("the lanes need AVX2 and GOEXPERIMENT=simd")
 	}
 	u := &Unit{LaneCount: MaxLaneCount}
 	u.Initialize(ListInstructionSets()[0])
 	random := rand.New(rand.NewPCG(7, 8))
-	table := []Element{*drawElement(random), *drawElement(random), *drawElement(random)}
-	var selection Selection
-	var expected, result Element
-	for lane := range MaxLaneCount {
-		selection.Indexes[lane] = uint8(random.IntN(len(table)))
-		selection.Signs[lane] = Sign(random.IntN(2))
-		expected.CopyLane(lane, &table[selection.Indexes[lane]], selection.Signs[lane])
+	sources := []*Element{drawElement(random), drawElement(random), drawElement(random)}
+	table := make([]Number, len(sources)*MaxLaneCount)
+	for index, source := range sources {
+		u.Scatter(table[index:], len(sources), source)
 	}
-	u.Select(&result, table, &selection)
-	require.True(t, expected == result)
+	for u.LaneCount = 1; u.LaneCount <= MaxLaneCount; u.LaneCount++ {
+		var indexes Indexes
+		var signs Signs
+		var expected []*big.Int
+		for lane := range u.LaneCount {
+			index, sign := random.IntN(len(table)), random.IntN(2)
+			indexes[lane] = uint32(index)
+			signs.Set(lane, Sign(sign))
+			number := sumLimbs(t, sources[index%len(sources)], index/len(sources))
+			expected = append(expected, multiply(1, number, big.NewInt(int64(1-2*sign))))
+		}
+		for lane := u.LaneCount; lane < MaxLaneCount; lane++ {
+			indexes[lane] = uint32(len(table))
+		}
+		var result Element
+		u.Gather(&result, table, &indexes)
+		u.ApplySigns(&result, &signs)
+		for lane := range expected {
+			require.Zero(t, expected[lane].Cmp(sumLimbs(t, &result, lane)), "lane %d of %d", lane, u.LaneCount)
+		}
+	}
 }
 
 func requireCanonicalLanes(t *testing.T, element *Element) {
@@ -142,17 +164,17 @@ func TestGetLaneIsCanonical(t *testing.T) {
 
 func TestSetLaneKeepsTheValue(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
-	var element, negated Element
+	var element, copied Element
 	for iteration := range 1000 {
 		var integer uint256.Int
 		for index := range integer {
 			integer[index] = []uint64{0, 1<<64 - 1, random.Uint64()}[random.IntN(3)]
 		}
 		lane := iteration % MaxLaneCount
-		element.SetLane(lane, new(NewNumber(&integer)), Plus)
-		negated.CopyLane(lane, &element, Minus)
+		element.SetLane(lane, new(NewNumber(&integer)))
+		copied.CopyLane(lane, &element)
 		require.Zero(t, integer.ToBig().Cmp(sumLimbs(t, &element, lane)))
-		require.Zero(t, add(integer.ToBig(), sumLimbs(t, &negated, lane)).Sign())
+		require.Zero(t, integer.ToBig().Cmp(sumLimbs(t, &copied, lane)))
 		requireCanonicalLanes(t, &element)
 	}
 }

@@ -7,7 +7,7 @@ const (
 	limbBits  = 43
 	// maxLimb is the bound on the absolute value of limbs under which the kernels are proved.
 	maxLimb    = 0x90000000000
-	spillCount = 16
+	spillCount = 25
 )
 
 var constants = [...]float64{
@@ -17,6 +17,7 @@ var constants = [...]float64{
 	-0x1.8p+52,
 	0x1.000003d1p+34,
 	-0x1p+01,
+	0x0p+00,
 	0x1.8p+01,
 	0x1p+01,
 	-0x1p+00,
@@ -26,6 +27,10 @@ type kernels struct {
 	Multiply            func(u *Unit, result, a, b *Element)
 	MultiplySubtract    func(u *Unit, result, a, b, c *Element)
 	MultiplyTimesMinus2 func(u *Unit, result, a, b *Element)
+	MultiplyDifference  func(u *Unit, result, a, b, c *Element)
+	NegateSum           func(u *Unit, result, a, b *Element)
+	ComputeAffineX      func(u *Unit, result, a, b, c *Element)
+	ComputeAffineY      func(u *Unit, result, a, b, c, d *Element)
 	Square              func(u *Unit, result, a *Element)
 	SquareTimes2        func(u *Unit, result, a *Element)
 	SquareTimes3        func(u *Unit, result, a *Element)
@@ -48,6 +53,26 @@ func (u *Unit) MultiplySubtract(result, a, b, c *Element) {
 // MultiplyTimesMinus2 sets result to -2*a*b.
 func (u *Unit) MultiplyTimesMinus2(result, a, b *Element) {
 	u.set.kernels.MultiplyTimesMinus2(u, result, a, b)
+}
+
+// MultiplyDifference sets result to a*(b - c).
+func (u *Unit) MultiplyDifference(result, a, b, c *Element) {
+	u.set.kernels.MultiplyDifference(u, result, a, b, c)
+}
+
+// NegateSum sets result to -a - b.
+func (u *Unit) NegateSum(result, a, b *Element) {
+	u.set.kernels.NegateSum(u, result, a, b)
+}
+
+// ComputeAffineX sets result to a^2 - b - c.
+func (u *Unit) ComputeAffineX(result, a, b, c *Element) {
+	u.set.kernels.ComputeAffineX(u, result, a, b, c)
+}
+
+// ComputeAffineY sets result to a*(b - c) - d.
+func (u *Unit) ComputeAffineY(result, a, b, c, d *Element) {
+	u.set.kernels.ComputeAffineY(u, result, a, b, c, d)
 }
 
 // Square sets result to a^2.

@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 const (
 	// A float64 near roundingBias has a last place of 2^limbBits, so adding to it rounds the low limb away.
 	roundingBias = 0x1.8p52 * (1 << limbBits)
@@ -137,14 +139,19 @@ func (b *builder) multiplySchoolbook(products []factors, operandLimbCount int) (
 	return append(limbs, b.multiplyAdd(carry, b.loadConstant(inverseRadix), b.loadConstant(-carryBias)))
 }
 
-// multiplyKaratsuba returns the limbs of one product from three products of half the size.
-func (b *builder) multiplyKaratsuba(product factors) []value {
+// multiplyKaratsuba returns the limbs of the sum of products from three such sums of half the size.
+func (b *builder) multiplyKaratsuba(products []factors) []value {
 	const half = limbCount / 2
 	multiplyHalves := func(getHalf func(operand, int) value) []value {
-		return b.multiplySchoolbook([]factors{{
-			left:  func(index int) value { return getHalf(product.left, index) },
-			right: func(index int) value { return getHalf(product.right, index) },
-		}}, half)
+		var halves []factors
+		for _, product := range products {
+			halves = append(halves, factors{
+				left:     func(index int) value { return getHalf(product.left, index) },
+				right:    func(index int) value { return getHalf(product.right, index) },
+				isSquare: product.isSquare,
+			})
+		}
+		return b.multiplySchoolbook(halves, half)
 	}
 	low := multiplyHalves(func(o operand, index int) value { return o(index) })
 	high := multiplyHalves(func(o operand, index int) value { return o(half + index) })
@@ -201,9 +208,12 @@ func buildInstructions(f formula) []instruction {
 		products = append(products, factors{left: left, right: b.newOperand(1, right), isSquare: p.right == nil})
 	}
 	var limbs []value
-	if len(products) == 1 && !products[0].isSquare {
-		limbs = b.multiplyKaratsuba(products[0])
-	} else {
+	switch {
+	case len(products) == 0:
+		limbs = slices.Repeat([]value{b.loadConstant(0)}, 2*limbCount)
+	case slices.ContainsFunc(products, func(p factors) bool { return !p.isSquare }):
+		limbs = b.multiplyKaratsuba(products)
+	default:
 		limbs = b.multiplySchoolbook(products, limbCount)
 	}
 	for index := range limbCount {

@@ -30,6 +30,8 @@ type formula struct {
 var (
 	inputA = []term{{1, "a"}}
 	inputB = []term{{1, "b"}}
+
+	differenceBC = []term{{1, "b"}, {-1, "c"}}
 )
 
 // formulas are the steps of the point doubling and addition. A sum is part of the product beside it, because a
@@ -38,6 +40,16 @@ var formulas = []formula{
 	{"Multiply", "a*b", []string{"a", "b"}, []product{{1, inputA, inputB}}, nil},
 	{"MultiplySubtract", "a*b - c", []string{"a", "b", "c"}, []product{{1, inputA, inputB}}, []term{{-1, "c"}}},
 	{"MultiplyTimesMinus2", "-2*a*b", []string{"a", "b"}, []product{{-2, inputA, inputB}}, nil},
+	{"MultiplyDifference", "a*(b - c)", []string{"a", "b", "c"}, []product{{1, inputA, differenceBC}}, nil},
+	{"NegateSum", "-a - b", []string{"a", "b"}, nil, []term{{-1, "a"}, {-1, "b"}}},
+	{
+		"ComputeAffineX", "a^2 - b - c", []string{"a", "b", "c"},
+		[]product{{1, inputA, nil}}, []term{{-1, "b"}, {-1, "c"}},
+	},
+	{
+		"ComputeAffineY", "a*(b - c) - d", []string{"a", "b", "c", "d"},
+		[]product{{1, inputA, differenceBC}}, []term{{-1, "d"}},
+	},
 	{"Square", "a^2", []string{"a"}, []product{{1, inputA, nil}}, nil},
 	{"SquareTimes2", "2*a^2", []string{"a"}, []product{{2, inputA, nil}}, nil},
 	{"SquareTimes3", "3*a^2", []string{"a"}, []product{{3, inputA, nil}}, nil},
@@ -52,6 +64,6 @@ var formulas = []formula{
 	},
 	{
 		"ComputeSumY", "a*(b - c) - d*e", []string{"a", "b", "c", "d", "e"},
-		[]product{{1, inputA, []term{{1, "b"}, {-1, "c"}}}, {-1, []term{{1, "d"}}, []term{{1, "e"}}}}, nil,
+		[]product{{1, inputA, differenceBC}, {-1, []term{{1, "d"}}, []term{{1, "e"}}}}, nil,
 	},
 }

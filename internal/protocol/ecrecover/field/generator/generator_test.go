@@ -25,6 +25,10 @@ func TestCommittedCodeIsTheProvedOutput(t *testing.T) {
 
 func TestProofFailsForOtherBounds(t *testing.T) {
 	for _, f := range formulas {
+		if len(f.products) == 0 {
+			// A sum is reduced from any bound below the significand.
+			continue
+		}
 		instructions := allocateRegisters(buildInstructions(f))
 		require.ErrorContains(t, proveKernel(f, instructions, 1<<limbBits), "may reach", f.name)
 		require.Error(t, proveKernel(f, instructions, 8*maxLimb), f.name)

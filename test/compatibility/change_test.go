@@ -32,13 +32,14 @@ func TestChainOfEachReleaseTakesChanges(t *testing.T) {
 }
 
 // approveChange returns the path of an approved change with these flags of "change propose".
-func approveChange(t *testing.T, cluster *devnettest.Devnet, flags ...string) string {
+func approveChange(t testing.TB, cluster *devnettest.Devnet, flags ...string) string {
 	const noticeBlockCount = 15
 	path := filepath.Join(t.TempDir(), "change.json")
-	for _, arguments := range [][]string{
-		append([]string{"propose", path, "--notice", fmt.Sprint(noticeBlockCount)}, flags...),
-		{"approve", path, "producer-0"}, {"approve", path, "producer-2"},
-	} {
+	commands := [][]string{append([]string{"propose", path, "--notice", fmt.Sprint(noticeBlockCount)}, flags...)}
+	for index := 0; index < cluster.ReadGenesis().Members().Size(); index += 2 {
+		commands = append(commands, []string{"approve", path, fmt.Sprint("producer-", index)})
+	}
+	for _, arguments := range commands {
 		runCommand(t, cluster, slices.Concat([]string{"change"}, arguments, []string{"--dir", cluster.Directory})...)
 	}
 	return path

@@ -77,7 +77,7 @@ func newClient(t *testing.T, urls ...string) *client.Client {
 	return connection
 }
 
-func runCommand(t *testing.T, cluster *devnettest.Devnet, arguments ...string) string {
+func runCommand(t testing.TB, cluster *devnettest.Devnet, arguments ...string) string {
 	t.Helper()
 	output, err := cluster.Run(arguments...)
 	require.NoError(t, err, output)

@@ -127,6 +127,7 @@ func TestStatusPageThroughFaults(t *testing.T) {
 	tab.waitForText("#producers", `gateway-\d closed`)
 	tab.waitForText("#producers", `peer_ack \d`)
 	tab.waitForText("#brokers .state", `^(current\n?){5}$`)
+	tab.waitForText(".tile > p:last-child", `^(\S+ · protocols 1–\d\n?){12}$`)
 	tab.waitForText("#gaps rect", `Block \d+: `)
 	hash := sendPayment(t, cluster, "gateway-1")
 	tab.waitForText(`svg:has(path.p99[d^="M"])`, "100 ms")

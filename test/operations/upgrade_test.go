@@ -1,15 +1,12 @@
 package operations
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -52,24 +49,10 @@ func buildPreviousExecutable(t *testing.T) string {
 
 // buildWithMessageVersions returns this program with another range of message versions.
 func buildWithMessageVersions(t *testing.T, minVersion, maxVersion int) string {
-	sourcePath, err := filepath.Abs("../../internal/protocol/wire/codec.go")
-	require.NoError(t, err)
-	source, err := os.ReadFile(sourcePath)
-	require.NoError(t, err)
-	for name, version := range map[string]int{"MinFormatVersion": minVersion, "FormatVersion": maxVersion} {
-		declaration := regexp.MustCompile(`\b` + name + ` += \d+`)
-		require.Len(t, declaration.FindAll(source, -1), 1)
-		source = declaration.ReplaceAll(source, fmt.Append(nil, name, " = ", version))
-	}
-	directory := t.TempDir()
-	patchedPath, overlayPath, executable := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "zanzibar")
-	require.NoError(t, os.WriteFile(patchedPath, source, 0o600))
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: patchedPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable, "../../cmd/zanzibar").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return executable
+	const sources = "internal/protocol/wire/codec.go"
+	return devnettest.BuildPatchedExecutable(t, "patched",
+		devnettest.Patch{Files: sources, Pattern: `(MinFormatVersion += )\d+`, Text: fmt.Sprint("${1}", minVersion)},
+		devnettest.Patch{Files: sources, Pattern: `(\bFormatVersion += )\d+`, Text: fmt.Sprint("${1}", maxVersion)})
 }
 
 // serveMachines returns the SERVICE_URL of machineStubs. mutex guards c.processes and c.executable.

@@ -6,14 +6,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -26,70 +21,11 @@ import (
 )
 
 const (
-	// balancedGatewayCount is the number of gateways in the files of deploy/.
-	balancedGatewayCount = 3
+	balancedGatewayCount = devnettest.BalancedGatewayCount
 	payerCount           = 12
 	// cutDuration covers the wait of a send that was forwarded as the cut began.
 	cutDuration = 9 * time.Second
 )
-
-// writeBalancerConfig copies a file of deploy/, and replaces only its addresses. It returns the copy and the URL.
-func (c *cluster) writeBalancerConfig(t *testing.T, name string, port int) (path, balancerURL string) {
-	contents, err := os.ReadFile(filepath.Join("../../deploy", name))
-	require.NoError(t, err)
-	address := fmt.Sprintf("127.0.0.1:%d", port)
-	replacements := []string{"listen 8545", "listen " + address, "bind :8545", "bind " + address}
-	for index := range balancedGatewayCount {
-		gateway := c.GetNode(fmt.Sprintf("gateway-%d", index))
-		metrics, err := url.Parse(gateway.MetricsURL)
-		require.NoError(t, err)
-		example, actual := fmt.Sprintf("10.0.2.%d:8545", index+1), strings.TrimPrefix(gateway.RPCURL, "http://")
-		replacements = append(replacements, example+" check port 7601", actual+" check port "+metrics.Port())
-		replacements = append(replacements, example, actual)
-	}
-	replaced := strings.NewReplacer(replacements...).Replace(string(contents))
-	require.NotRegexp(t, `10\.0\.|\b8545\b`, replaced)
-	path = filepath.Join(t.TempDir(), name)
-	require.NoError(t, os.WriteFile(path, []byte(replaced), 0o600))
-	return path, "http://" + address
-}
-
-func runBalancer(t *testing.T, balancerURL, program string, arguments ...string) {
-	command := exec.Command(program, arguments...)
-	var output bytes.Buffer
-	command.Stdout, command.Stderr = &output, &output
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		_ = command.Process.Signal(syscall.SIGTERM)
-		_ = command.Wait()
-		if t.Failed() {
-			t.Logf("%s: %.6000s", program, output.String())
-		}
-	})
-	require.Eventually(t, func() bool {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(balancerURL, "http://"))
-		return err == nil && connection.Close() == nil
-	}, 10*time.Second, pollInterval)
-}
-
-func (c *cluster) startNginx(t *testing.T, program string, port int) string {
-	included, balancerURL := c.writeBalancerConfig(t, "nginx.conf", port)
-	directory := filepath.Dir(included)
-	main := "daemon off; master_process off; pid nginx.pid; events {} http {\n"
-	for _, module := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
-		main += module + "_temp_path " + module + ";\n"
-	}
-	main += "access_log off; include " + included + "; }"
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "main.conf"), []byte(main), 0o600))
-	runBalancer(t, balancerURL, program, "-p", directory, "-c", "main.conf")
-	return balancerURL
-}
-
-func (c *cluster) startHAProxy(t *testing.T, program string, port int) string {
-	path, balancerURL := c.writeBalancerConfig(t, "haproxy.cfg", port)
-	runBalancer(t, balancerURL, program, "-db", "-f", path)
-	return balancerURL
-}
 
 // startInvoiceLoop returns once an invoice is paid. The result ends the loop, and checks its invoices.
 func (c *cluster) startInvoiceLoop(ctx context.Context, t *testing.T, name, balancerURL string) (finish func()) {
@@ -120,7 +56,7 @@ func TestBalancers(t *testing.T) {
 	buildScripts(t)
 	c := startCluster(t)
 	port := devnettest.ReservePortRange(t)
-	balancers := map[string]string{"nginx": c.startNginx(t, nginx, port), "HAProxy": c.startHAProxy(t, haproxy, port+1)}
+	balancers := map[string]string{"nginx": c.StartNginx(nginx, port), "HAProxy": c.StartHAProxy(haproxy, port+1)}
 
 	t.Run("invoices", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*stepTimeout)

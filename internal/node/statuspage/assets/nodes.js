@@ -16,7 +16,10 @@ function createTile(node, details) {
   tile.append(createElement("p", "", createElement("b", "", node.evidence ?? "")), ...details);
   tile.dataset.node = node.name;
   tile.dataset.state = node.state;
-  tile.title = node.report ? `Version ${node.report.version}` : "";
+  if (node.report) {
+    const { version, minProtocolVersion, maxProtocolVersion } = node.report;
+    tile.append(createDetail(`${version} · protocols ${minProtocolVersion}–${maxProtocolVersion}`));
+  }
   return tile;
 }
 

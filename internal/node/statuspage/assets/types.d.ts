@@ -45,6 +45,8 @@ export interface ClusterNode {
   evidence?: string;
   report?: {
     version: string;
+    minProtocolVersion: number;
+    maxProtocolVersion: number;
     producer?: {
       epoch: number;
       diskLatency: number;

@@ -46,12 +46,11 @@ var (
 
 // buildProgram writes the program to bin/outputDirectory in the module root.
 func buildProgram(outputDirectory, raceFlag string) (string, error) {
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := findModuleRoot()
 	if err != nil {
-		return "", fmt.Errorf("find the module root: %w", err)
+		return "", err
 	}
 	// The path is fixed, so no test has to delete it and an unchanged program is not linked again.
-	root := filepath.Dir(strings.TrimSpace(string(module)))
 	path := filepath.Join(root, "bin", outputDirectory, "zanzibar")
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
@@ -67,4 +66,12 @@ func buildProgram(outputDirectory, raceFlag string) (string, error) {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
+}
+
+func findModuleRoot() (string, error) {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module root: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(module))), nil
 }

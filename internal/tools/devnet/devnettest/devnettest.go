@@ -44,6 +44,8 @@ type Options struct {
 	HasLinkFaults bool
 	// HasRaceDetector builds the nodes with -race even if the test is built without it.
 	HasRaceDetector bool
+	// Executable is the program to run. The default is a build of this source.
+	Executable string
 	// Directory holds a stored chain to resume. The default is a new temporary directory.
 	Directory string
 	// Arguments are added to the command line of "devnet up", and override the fields above.
@@ -68,7 +70,13 @@ type Devnet struct {
 // of each log if the test has failed.
 func Start(t testing.TB, options Options) *Devnet {
 	t.Helper()
-	d := &Devnet{Directory: cmp.Or(options.Directory, filepath.Join(t.TempDir(), "devnet")), Executable: selectExecutable(t, options.HasRaceDetector), BasePort: ReservePortRange(t), t: t}
+	if options.Executable == "" {
+		options.Executable = selectExecutable(t, options.HasRaceDetector)
+	}
+	d := &Devnet{
+		Directory: cmp.Or(options.Directory, filepath.Join(t.TempDir(), "devnet")), Executable: options.Executable,
+		BasePort: ReservePortRange(t), t: t,
+	}
 	d.arguments = append([]string{
 		"devnet", "up", "--dir", d.Directory, "--base-port", strconv.Itoa(d.BasePort),
 		"--wallets", strconv.Itoa(cmp.Or(options.WalletCount, DefaultWalletCount)),

@@ -1,0 +1,84 @@
+package devnettest
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// BalancedGatewayCount is the number of gateways in the balancers' files of deploy/.
+	BalancedGatewayCount = 3
+	balancerStartTimeout = 10 * time.Second
+)
+
+// StartNginx runs program with deploy/nginx.conf in front of the first gateways, and returns its URL.
+func (d *Devnet) StartNginx(program string, port int) string {
+	included, balancerURL := d.writeBalancerConfig("nginx.conf", port)
+	directory := filepath.Dir(included)
+	main := "daemon off; master_process off; pid nginx.pid; events {} http {\n"
+	for _, module := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
+		main += module + "_temp_path " + module + ";\n"
+	}
+	main += "access_log off; include " + included + "; }"
+	require.NoError(d.t, os.WriteFile(filepath.Join(directory, "main.conf"), []byte(main), 0o600))
+	d.runBalancer(balancerURL, program, "-p", directory, "-c", "main.conf")
+	return balancerURL
+}
+
+// StartHAProxy runs program with deploy/haproxy.cfg in front of the first gateways, and returns its URL.
+func (d *Devnet) StartHAProxy(program string, port int) string {
+	path, balancerURL := d.writeBalancerConfig("haproxy.cfg", port)
+	d.runBalancer(balancerURL, program, "-db", "-f", path)
+	return balancerURL
+}
+
+// writeBalancerConfig copies a file of deploy/, and replaces only its addresses. It returns the copy and the URL.
+func (d *Devnet) writeBalancerConfig(name string, port int) (path, balancerURL string) {
+	root, err := findModuleRoot()
+	require.NoError(d.t, err)
+	contents, err := os.ReadFile(filepath.Join(root, "deploy", name))
+	require.NoError(d.t, err)
+	address := fmt.Sprintf("127.0.0.1:%d", port)
+	replacements := []string{"listen 8545", "listen " + address, "bind :8545", "bind " + address}
+	for index := range BalancedGatewayCount {
+		gateway := d.GetNode(fmt.Sprintf("gateway-%d", index))
+		metrics, err := url.Parse(gateway.MetricsURL)
+		require.NoError(d.t, err)
+		example, actual := fmt.Sprintf("10.0.2.%d:8545", index+1), strings.TrimPrefix(gateway.RPCURL, "http://")
+		replacements = append(replacements, example+" check port 7601", actual+" check port "+metrics.Port())
+		replacements = append(replacements, example, actual)
+	}
+	replaced := strings.NewReplacer(replacements...).Replace(string(contents))
+	require.NotRegexp(d.t, `10\.0\.|\b8545\b`, replaced)
+	path = filepath.Join(d.t.TempDir(), name)
+	require.NoError(d.t, os.WriteFile(path, []byte(replaced), 0o600))
+	return path, "http://" + address
+}
+
+func (d *Devnet) runBalancer(balancerURL, program string, arguments ...string) {
+	command := exec.Command(program, arguments...)
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(d.t, command.Start())
+	d.t.Cleanup(func() {
+		_ = command.Process.Signal(syscall.SIGTERM)
+		_ = command.Wait()
+		if d.t.Failed() {
+			d.t.Logf("%s: %.6000s", program, output.String())
+		}
+	})
+	require.Eventually(d.t, func() bool {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(balancerURL, "http://"))
+		return err == nil && connection.Close() == nil
+	}, balancerStartTimeout, pollInterval)
+}

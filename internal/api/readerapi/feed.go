@@ -144,6 +144,11 @@ func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, publi
 	if reader.at == f.mu.at {
 		reader.isBusy = false
 		f.mu.members.add(reader)
+		if reader.needsCheckpoint {
+			reader.needsCheckpoint = false
+			// It fails only after the subscription has ended.
+			_ = reader.subscription.Notify(f.encoding.encodeHeartbeat(f.mu.current, f.cursors.formatCursor(f.mu.at)))
+		}
 		return true, snapshot{}, nil
 	}
 	if max(reader.at.Block, reader.at.Head.Block) > f.mu.current.Head().Block+1 {

@@ -121,3 +121,37 @@ func TestIdleSubscriberCatchesUpFromThePositionOfTheFeed(t *testing.T) {
 	require.Positive(t, testutil.ToFloat64(gateway.service.metrics.demotions))
 	require.Less(t, testutil.ToFloat64(gateway.service.metrics.blockLoads), float64(idleBlockCount/2))
 }
+
+func TestResumedIdleSubscriberGetsACheckpointAtOnce(t *testing.T) {
+	t.Parallel()
+	branch := network.NewBranch()
+	gateway := startGateway(t, branch, Limits{})
+	start := options{"addresses": getAddresses(1), "heartbeatMilliseconds": maxHeartbeatGap.Milliseconds()}
+	oldest := gateway.subscribe(t, "/", "payments", start).expectHeartbeats(1).Checkpoint
+	addBatch(branch, 1, 1)
+	for range 6 {
+		branch.Seal()
+	}
+	gateway.publishAll(branch)
+	// No scheduled heartbeat is due during this test.
+	feed := gateway.service.feeds[stream{format: formatPayments}]
+	require.Eventually(t, func() bool {
+		feed.mu.Lock()
+		defer feed.mu.Unlock()
+		feed.mu.heartbeats.nextStepAt = time.Now().Add(time.Hour)
+		return feed.mu.subscriberCount == 1 && feed.mu.at.Block == 7
+	}, testTimeout, time.Millisecond)
+
+	start["cursor"] = oldest
+	phone := gateway.subscribe(t, "/", "payments", start)
+	phone.expect("payment 1/0 final")
+	start["cursor"] = phone.expectHeartbeats(1).Checkpoint
+	require.NotEmpty(t, start["cursor"])
+
+	// The cursor of the payment has expired, and the checkpoint has not.
+	gateway.Prune(4)
+	phone = gateway.subscribe(t, "/", "payments", start)
+	addBatch(branch, 1, 1)
+	gateway.publishAll(branch)
+	phone.expect("payment 7/0 preconfirmed")
+}

@@ -167,6 +167,9 @@ func TestReadersThatSwitchGateways(t *testing.T) {
 			revisions := generateRevisions(random)
 			final := revisions[len(revisions)-1].branch
 			name, path, start := "sequence", []string{"/", "/provisional"}[seed%2], options{"fromBlock": 1}
+			if seed%8 >= 4 {
+				start["heartbeatMilliseconds"] = maxHeartbeatGap.Milliseconds()
+			}
 			apply := (&sequenceModel{next: chain.Slot{Block: 1}}).apply
 			if seed%4 >= 2 {
 				merchant := getAddresses(1)[0]
@@ -199,6 +202,44 @@ func TestReadersThatSwitchGateways(t *testing.T) {
 					delete(start, "fromBlock")
 					start["cursor"] = reader.cursor
 					reader = gateways[random.IntN(len(gateways))].subscribe(t, path, name, start)
+				}
+			}
+		})
+	}
+}
+
+// TestIdleSubscribersThatShareAFeed keeps subscribers without heartbeats connected while their gateway skips views and
+// their queues overflow. A member's own position is then far older than that of the feed.
+func TestIdleSubscribersThatShareAFeed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 4))
+			revisions := generateRevisions(random)
+			final, limits := revisions[len(revisions)-1].branch, DefaultLimits()
+			limits.LiveQueueBytes = []int{1, 2000, limits.LiveQueueBytes}[seed%3]
+			gateway := startGateway(t, network.NewBranch(), limits)
+			gateway.FailBarriers()
+			readers := map[common.Address]*testReader{}
+			for _, address := range getAddresses(0, 1, 2, 3) {
+				readers[address] = gateway.subscribe(t, []string{"/", "/provisional"}[seed%2], "payments", options{
+					"addresses": []common.Address{address}, "heartbeatMilliseconds": maxHeartbeatGap.Milliseconds(),
+				})
+			}
+			for index, next := range revisions {
+				// The random pauses vary the interleaving with the feed. No assertion depends on them.
+				time.Sleep(time.Duration(random.IntN(2000)) * time.Microsecond)
+				if random.Uint64N(5) >= seed%5 || index == len(revisions)-1 {
+					gateway.Publish(next.branch, next.last)
+				}
+			}
+			for address, reader := range readers {
+				model := &paymentsModel{expected: listFinalPayments(final, func(payment *chain.Payment) bool {
+					return payment.Sender == address || payment.To == address
+				})}
+				for len(model.expected) > 0 {
+					model.apply(t, reader.readEvent(), final)
 				}
 			}
 		})

@@ -34,6 +34,9 @@ type subscriber struct {
 	// The feed's mutex guards these.
 	memberIndex  int
 	isOverflowed bool
+	// needsCheckpoint is set until a resumed subscriber with a long heartbeat gap first joins the feed. Its connection may
+	// end before its first scheduled heartbeat, and its cursor would then never advance.
+	needsCheckpoint bool
 	// unindexed lists the addresses for which members.byAddress lacks the subscriber.
 	unindexed []common.Address
 	// listedRound is the feed's round in which the connection was last listed for a write, and roundBytes counts that round's payloads.
@@ -47,6 +50,7 @@ func newSubscriber(
 	reader := &subscriber{
 		feed: feed, subscription: subscription, addresses: request.addresses, at: start, anchor: anchor,
 		heartbeatGap: roundHeartbeatGap(request.heartbeatGap), memberIndex: notMember,
+		needsCheckpoint: request.heartbeatGap > minHeartbeatGap && !request.isFromTail(),
 	}
 	reader.unindexed = slices.Collect(maps.Keys(request.addresses))
 	if feed.stream.format == formatSequenceProtobuf {

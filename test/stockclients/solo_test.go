@@ -63,7 +63,10 @@ func (c *cluster) acceptAndPauseProducers(t *testing.T, paymentCount int) []sign
 // New payments are refused meanwhile, and never execute.
 func (c *cluster) testClientsWithOneProducerLeft(t *testing.T) {
 	payments, node := c.acceptAndPauseProducers(t, 5), dialEndpoint(t, c.rpcURL)
+	// Every node has held the payments since before this time, so the clients' sends are no repeats within the window.
+	repeatWindowEnd := time.After(repeatWindow)
 	refused := c.sendRefusedPayments(t)
+	<-repeatWindowEnd
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"os"
 	"slices"
@@ -22,6 +23,8 @@ import (
 const (
 	// maxCacheBytes holds about 100,000 tokens of one address.
 	maxCacheBytes = 64 << 20
+	// cacheShardCount spreads the requests over that many locks.
+	cacheShardCount = 16
 	// cacheEntryBytes is the memory of a cached token beyond its text and its addresses.
 	cacheEntryBytes = 256
 	// maxIssuerClockSkew is how far the claim nbf may lie ahead. The expiry has no such margin.
@@ -38,13 +41,15 @@ type Verifier struct {
 	audience string
 	keys     atomic.Pointer[[]*verificationKey]
 	// grants holds only tokens with a valid signature, so a client without a key cannot evict one.
-	grants *bytecache.Cache[string, *Grant]
+	grants    [cacheShardCount]*bytecache.Cache[string, *Grant]
+	shardSeed maphash.Seed
 }
 
 // NewVerifier reads the PEM file at keysPath.
 func NewVerifier(keysPath string, genesisHash common.Hash) (*Verifier, error) {
-	verifier := &Verifier{
-		keysPath: keysPath, audience: genesisHash.Hex(), grants: bytecache.New[string, *Grant](maxCacheBytes),
+	verifier := &Verifier{keysPath: keysPath, audience: genesisHash.Hex(), shardSeed: maphash.MakeSeed()}
+	for index := range verifier.grants {
+		verifier.grants[index] = bytecache.New[string, *Grant](maxCacheBytes / cacheShardCount)
 	}
 	verifier.keys.Store(new([]*verificationKey))
 	_, err := verifier.reloadKeys()
@@ -96,10 +101,15 @@ func (v *Verifier) reloadKeys() (hasChanged bool, _ error) {
 	return !slices.Equal(keys, previousKeys), nil
 }
 
+func (v *Verifier) selectShard(token string) *bytecache.Cache[string, *Grant] {
+	return v.grants[maphash.String(v.shardSeed, token)%cacheShardCount]
+}
+
 // FindCached returns the grant of a token that Verify has accepted with a current key, or nil. It may have expired.
 func (v *Verifier) FindCached(token []byte) *Grant {
 	// Get does not keep its key.
-	grant, isCached := v.grants.Get(unsafe.String(unsafe.SliceData(token), len(token)))
+	key := unsafe.String(unsafe.SliceData(token), len(token))
+	grant, isCached := v.selectShard(key).Get(key)
 	if !isCached || grant.key.removed.Err() != nil {
 		return nil
 	}
@@ -119,7 +129,7 @@ func (v *Verifier) Verify(token string, now time.Time) (*Grant, error) {
 	for _, address := range parsed.Addresses {
 		grant.addresses = append(grant.addresses, address.Address)
 	}
-	v.grants.Add(token, grant, len(token)+cap(grant.addresses)*common.AddressLength+cacheEntryBytes)
+	v.selectShard(token).Add(token, grant, len(token)+cap(grant.addresses)*common.AddressLength+cacheEntryBytes)
 	return grant, nil
 }
 

@@ -2,11 +2,11 @@ package bench
 
 import (
 	"encoding/hex"
+	"math"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/valyala/fastjson"
-	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -16,7 +16,8 @@ import (
 const (
 	walletPath = "/wallet"
 	// maxNodeSessionCount bounds the payments in progress at one node. A further one waits while its latency runs.
-	maxNodeSessionCount = 4096
+	// It is below one client's share of a node with 20,000 open files.
+	maxNodeSessionCount = 3072
 	// The sessions of all nodes may use the limit of open files divided by sessionFileDivisor.
 	sessionFileDivisor = 2
 )
@@ -32,8 +33,8 @@ type walletDriver struct {
 	// longer uses the element once it has reported an attempt that is repeated.
 	calls    []checker.WalletCalls
 	verifier *proof.Verifier
-	// verificationLimiter selects the proofs whose signatures are verified. It is nil if all are.
-	verificationLimiter *rate.Limiter
+	// The signatures of a proof are verified if the index of its payment is a multiple of verificationStride.
+	verificationStride uint32
 
 	firstRefusal, firstWrongAnswer atomic.Pointer[string]
 }
@@ -48,9 +49,7 @@ func newWalletDriver(r *run, tokens []string) (*walletDriver, error) {
 	for index := range d.calls {
 		d.calls[index].Payment = uint32(index)
 	}
-	if proofRate := r.workload.ProofRate; proofRate < r.workload.Rate {
-		d.verificationLimiter = rate.NewLimiter(rate.Limit(proofRate), 1)
-	}
+	d.verificationStride = uint32(min(math.Ceil(r.workload.Rate/r.workload.ProofRate), math.MaxUint32))
 	return d, nil
 }
 
@@ -60,9 +59,16 @@ func (d *walletDriver) openConnections() ([]pipeline.Connection, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return nil, err
 	}
-	sessionCount := max(1, min(maxNodeSessionCount, fileLimit.Cur/sessionFileDivisor/uint64(len(d.sendNodes))))
+	// Half of the sessions are divided by load, because the busiest sender doubles that of its node.
+	// The other half are divided equally, for the payments that fail over.
+	halfCount := float64(fileLimit.Cur / sessionFileDivisor / 2)
+	loadShares := make([]float64, len(d.sendNodes))
+	for index := range d.plan.transfers {
+		loadShares[d.plan.transfers[index].endpoint] += 1 / float64(len(d.plan.transfers))
+	}
 	var connections []pipeline.Connection
-	for _, node := range d.sendNodes {
+	for endpoint, node := range d.sendNodes {
+		sessionCount := max(1, min(maxNodeSessionCount, halfCount*(loadShares[endpoint]+1/float64(len(d.sendNodes)))))
 		connection, err := pipeline.NewSessions(pipeline.SessionOptions{
 			URL: d.cluster.Nodes[node].RPCURL + walletPath, Handler: d,
 			Timeout: d.workload.ConfirmationWait + answerSlack, MaxSessionCount: int(sessionCount),
@@ -138,7 +144,7 @@ func (d *walletDriver) fetchProof(index uint32, session *pipeline.Session) {
 	calls.ProofLatency = d.getDelay(index)
 	var answer checker.WalletAnswer
 	calls.ProofSlot, answer = parseProofResponse(response, hash)
-	if answer == checker.WalletAnswered && (d.verificationLimiter == nil || d.verificationLimiter.Allow()) {
+	if answer == checker.WalletAnswered && index%d.verificationStride == 0 {
 		answer = verifyProofResponse(d.verifier, response)
 	}
 	calls.Proof = d.noteAnswer(answer, response)

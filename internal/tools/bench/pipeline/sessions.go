@@ -3,6 +3,7 @@ package pipeline
 import (
 	"crypto/tls"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,25 +61,33 @@ func NewSessions(options SessionOptions) (Connection, error) {
 	return pool, nil
 }
 
+// Send wakes the workers after it has released the lock: a wake-up may be a system call, and each worker takes that lock.
 func (p *sessionPool) Send(ids []uint32) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, id := range ids {
-		last := len(p.mu.idle) - 1
-		switch {
-		case last >= 0:
-			p.mu.idle[last].assigned <- id
-			p.mu.idle = p.mu.idle[:last]
-		case p.mu.workerCount < p.MaxSessionCount:
-			p.mu.workerCount++
-			p.workers.Go(func() { p.runWorker(id) })
-		default:
-			p.mu.queue = append(p.mu.queue, id)
-		}
+	sessions, newCount := p.reserveSessions(ids)
+	for index, session := range sessions {
+		session.assigned <- ids[index]
+	}
+	for _, id := range ids[len(sessions):][:newCount] {
+		go p.runWorker(id)
 	}
 }
 
+// reserveSessions returns idle sessions for the first ids, and how many of the next get new ones. It queues the rest.
+func (p *sessionPool) reserveSessions(ids []uint32) (sessions []*Session, newCount int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	keptCount := max(0, len(p.mu.idle)-len(ids))
+	sessions = slices.Clone(p.mu.idle[keptCount:])
+	p.mu.idle = p.mu.idle[:keptCount]
+	newCount = min(len(ids)-len(sessions), p.MaxSessionCount-p.mu.workerCount)
+	p.mu.workerCount += newCount
+	p.workers.Add(newCount)
+	p.mu.queue = append(p.mu.queue, ids[len(sessions)+newCount:]...)
+	return sessions, newCount
+}
+
 func (p *sessionPool) runWorker(id uint32) {
+	defer p.workers.Done()
 	session := newSession(p)
 	defer session.disconnect()
 	for isOpen := true; isOpen; id, isOpen = <-session.assigned {

@@ -68,6 +68,16 @@ func (m *method) selectRule(params string) access.Rule {
 
 // authenticate sets grant and tokenError.
 func (s *session) authenticate(request *fasthttp.RequestCtx) {
+	s.verifyToken(s.findToken(request), s.acquireTokenSlot)
+}
+
+// authenticateHandshake is authenticate after a turn of Server.handshakes. It takes no token slot, because the first
+// calls of paying wallets would wait for those behind a whole reconnect herd.
+func (s *session) authenticateHandshake(request *fasthttp.RequestCtx) {
+	s.verifyToken(s.findToken(request), func() (release func()) { return func() {} })
+}
+
+func (s *session) findToken(request *fasthttp.RequestCtx) []byte {
 	token := access.ParseBearerToken(request.Request.Header.Peek(fasthttp.HeaderAuthorization))
 	if len(token) == 0 {
 		token = request.QueryArgs().Peek(access.TokenParameter)
@@ -75,10 +85,11 @@ func (s *session) authenticate(request *fasthttp.RequestCtx) {
 	if s.server.forwarder != nil {
 		s.token = string(token)
 	}
-	s.verifyToken(token)
+	return token
 }
 
-func (s *session) verifyToken(token []byte) {
+// verifyToken calls acquireSlot before it checks a signature.
+func (s *session) verifyToken(token []byte, acquireSlot func() (release func())) {
 	verifier := s.server.options.Verifier
 	if verifier == nil {
 		s.grant = access.Unrestricted
@@ -89,7 +100,7 @@ func (s *session) verifyToken(token []byte) {
 	}
 	s.grant = verifier.FindCached(token)
 	if s.grant == nil {
-		defer s.acquireTokenSlot()()
+		defer acquireSlot()()
 		s.grant, s.tokenError = verifier.Verify(string(token), time.Now())
 	}
 }

@@ -3,36 +3,61 @@ package jsonrpc
 import (
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
-	"golang.org/x/time/rate"
 )
+
+// callLimiter is a token bucket that holds one second of its rate. Unlike a rate.Limiter it has no mutex: all
+// connections of a load balancer may be one client. See journal/wallet-calls.md.
+type callLimiter struct {
+	// callCost is the time that refills one token.
+	callCost time.Duration
+	// fullAt is when the bucket is full again, and newestTime is the greatest time that allowCall has got.
+	fullAt, newestTime atomic.Int64
+}
+
+// allowCall takes a token at now, which counts from any fixed origin in the past, and may be lower than an earlier one.
+func (l *callLimiter) allowCall(now time.Duration) bool {
+	for {
+		newestTime := l.newestTime.Load()
+		if int64(now) > newestTime {
+			l.newestTime.CompareAndSwap(newestTime, int64(now))
+			continue
+		}
+		fullAt := l.fullAt.Load()
+		nextFullAt := max(fullAt, newestTime) + int64(l.callCost)
+		if nextFullAt-l.newestTime.Load() > int64(time.Second) {
+			return false
+		}
+		if l.fullAt.CompareAndSwap(fullAt, nextFullAt) {
+			return true
+		}
+	}
+}
 
 // clientRates holds the token buckets of one client, and its use of the budgets.
 type clientRates struct {
-	usage    usage
-	mutex    sync.Mutex
-	limiters [classCount]*rate.Limiter
-	// newestTime is the greatest time that the limiters have got. A limiter credits an interval again after an earlier time.
-	newestTime time.Time
+	key       netip.Addr
+	createdAt time.Time
+	usage     usage
+	limiters  [classCount]callLimiter
+	// requestCount counts the client's HTTP connections with a request in progress.
+	webSocketCount, requestCount atomic.Int64
+	// pinCount is guarded by clientTable.mu.
+	pinCount int
 	// tokenQueue counts the client's token checks that hold or wait for one of Server.tokenSlots.
 	tokenQueue     chan struct{}
 	tokenQueueOnce sync.Once
 }
 
 func (r *clientRates) allowCall(class class, arrivalTime time.Time) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if arrivalTime.After(r.newestTime) {
-		r.newestTime = arrivalTime
-	}
-	return r.limiters[class].AllowN(r.newestTime, 1)
+	return r.limiters[class].allowCall(arrivalTime.Sub(r.createdAt))
 }
 
-// connectionCounts holds a client's WebSockets, and its HTTP connections with a request in progress.
-type connectionCounts struct{ webSocket, http int }
-
+// clientTable finds the clientRates of an address. A connection pins those of its client, so its requests need no
+// lookup and no lock.
 type clientTable struct {
 	perSecond [classCount]int
 	refusals  [classCount]*Error
@@ -42,9 +67,9 @@ type clientTable struct {
 	portCapacity int
 	mu           struct {
 		sync.Mutex
-		clients lru.BasicLRU[netip.Addr, *clientRates]
-		// counts has the clients with a counted connection. Unlike clients, it forgets none.
-		counts map[netip.Addr]connectionCounts
+		// A client is in pinned while its pinCount is positive. Only unpinned forgets clients.
+		pinned   map[netip.Addr]*clientRates
+		unpinned lru.BasicLRU[netip.Addr, *clientRates]
 	}
 }
 
@@ -57,8 +82,8 @@ func newClientTable(limits Limits, portCapacity int) *clientTable {
 		},
 		maxWebSocketCount: limits.MaxClientWebSockets, maxConnectionCount: limits.MaxConnections, portCapacity: portCapacity,
 	}
-	table.mu.clients = lru.NewBasicLRU[netip.Addr, *clientRates](maxTrackedClients)
-	table.mu.counts = map[netip.Addr]connectionCounts{}
+	table.mu.pinned = map[netip.Addr]*clientRates{}
+	table.mu.unpinned = lru.NewBasicLRU[netip.Addr, *clientRates](maxTrackedClients)
 	return table
 }
 
@@ -69,43 +94,28 @@ func getClientKey(address netip.Addr) netip.Addr {
 	return address
 }
 
-func (t *clientTable) addCounts(address netip.Addr, change connectionCounts) connectionCounts {
-	key := getClientKey(address)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	counts := connectionCounts{t.mu.counts[key].webSocket + change.webSocket, t.mu.counts[key].http + change.http}
-	if t.mu.counts[key] = counts; counts == (connectionCounts{}) {
-		delete(t.mu.counts, key)
-	}
-	return counts
-}
-
-// addWebSocket counts a WebSocket until removeWebSocket, even if it returns a refusal.
-func (t *clientTable) addWebSocket(address netip.Addr) *Error {
-	counts := t.addCounts(address, connectionCounts{webSocket: 1})
-	if counts.webSocket > t.maxWebSocketCount {
+// addWebSocket counts a WebSocket of a pinned client until removeWebSocket, even if it returns a refusal.
+func (t *clientTable) addWebSocket(rates *clientRates) *Error {
+	count := int(rates.webSocketCount.Add(1))
+	if count > t.maxWebSocketCount {
 		return newLimitError("max_client_websockets", t.maxWebSocketCount)
 	}
-	return checkShare(counts.webSocket, t.portCapacity/2)
+	return checkShare(count, t.portCapacity/2)
 }
 
-func (t *clientTable) removeWebSocket(address netip.Addr) {
-	t.addCounts(address, connectionCounts{webSocket: -1})
-}
+func (t *clientTable) removeWebSocket(rates *clientRates) { rates.webSocketCount.Add(-1) }
 
-// addRequest counts an HTTP request until removeRequest, even if it returns a refusal. WebSockets have a share of their own,
-// so that the wallets behind one load balancer can still pay while it holds all of its WebSockets.
-func (t *clientTable) addRequest(address netip.Addr) *Error {
-	count := t.addCounts(address, connectionCounts{http: 1}).http
-	if int64(count) > getClientShare(int64(t.maxConnectionCount)) {
+// addRequest counts an HTTP request of a pinned client until removeRequest, even if it returns a refusal. WebSockets
+// have a share of their own, so that the wallets behind one load balancer can still pay while it holds all of those.
+func (t *clientTable) addRequest(rates *clientRates) *Error {
+	count := rates.requestCount.Add(1)
+	if count > getClientShare(int64(t.maxConnectionCount)) {
 		return newShareError("client", "max_connections", t.maxConnectionCount)
 	}
-	return checkShare(count, t.portCapacity/4)
+	return checkShare(int(count), t.portCapacity/4)
 }
 
-func (t *clientTable) removeRequest(address netip.Addr) {
-	t.addCounts(address, connectionCounts{http: -1})
-}
+func (t *clientTable) removeRequest(rates *clientRates) { rates.requestCount.Add(-1) }
 
 func checkShare(count, maxCount int) *Error {
 	if count > maxCount {
@@ -115,16 +125,56 @@ func checkShare(count, maxCount int) *Error {
 }
 
 func (t *clientTable) getRates(address netip.Addr) *clientRates {
-	address = getClientKey(address)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	rates, found := t.mu.clients.Get(address)
-	if !found {
-		rates = new(clientRates)
+	return t.getRatesLocked(getClientKey(address))
+}
+
+func (t *clientTable) getRatesLocked(key netip.Addr) *clientRates {
+	if rates := t.mu.pinned[key]; rates != nil {
+		return rates
+	}
+	rates, isFound := t.mu.unpinned.Get(key)
+	if !isFound {
+		rates = &clientRates{key: key, createdAt: time.Now()}
 		for index, perSecond := range t.perSecond {
-			rates.limiters[index] = rate.NewLimiter(rate.Limit(perSecond), perSecond)
+			rates.limiters[index].callCost = time.Second / time.Duration(perSecond)
 		}
-		t.mu.clients.Add(address, rates)
+		t.mu.unpinned.Add(key, rates)
 	}
 	return rates
+}
+
+// pinRates is getRates for a caller that keeps the result until unpinRates. It replaces previous, which may be nil.
+func (t *clientTable) pinRates(address netip.Addr, previous *clientRates) *clientRates {
+	key := getClientKey(address)
+	if previous != nil && previous.key == key {
+		return previous
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unpinRatesLocked(previous)
+	rates := t.getRatesLocked(key)
+	rates.pinCount++
+	t.mu.pinned[key] = rates
+	t.mu.unpinned.Remove(key)
+	return rates
+}
+
+// unpinRates does nothing if rates is nil.
+func (t *clientTable) unpinRates(rates *clientRates) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unpinRatesLocked(rates)
+}
+
+func (t *clientTable) unpinRatesLocked(rates *clientRates) {
+	if rates == nil {
+		return
+	}
+	rates.pinCount--
+	if rates.pinCount == 0 {
+		delete(t.mu.pinned, rates.key)
+		t.mu.unpinned.Add(rates.key, rates)
+	}
 }

@@ -12,6 +12,7 @@ import (
 type detachableConn struct {
 	net.Conn
 	isDetached atomic.Bool
+	entry      httpEntry
 }
 
 // NetConn returns the connection beneath.
@@ -37,6 +38,9 @@ func (c *detachableTLSConn) ConnectionState() tls.ConnectionState {
 
 // detachable is implemented by the results of makeDetachable.
 type detachable interface{ getHandle() *detachableConn }
+
+// getHandle requires a result of makeDetachable.
+func getHandle(connection net.Conn) *detachableConn { return connection.(detachable).getHandle() }
 
 // makeDetachable must wrap every connection that the HTTP server gets.
 func makeDetachable(connection net.Conn) net.Conn {

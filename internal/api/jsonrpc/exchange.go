@@ -39,6 +39,8 @@ type exchange struct {
 	tokenError error
 	// isUnauthorized is set if every call is refused for tokenError, with HTTP status 401.
 	isUnauthorized bool
+	// isShed is set if the calls of PrioritySheddable are refused.
+	isShed bool
 }
 
 // acquireRequestBytes counts what the parsed message holds until its last call has finished, and readMessage has not counted.

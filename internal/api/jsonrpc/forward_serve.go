@@ -91,7 +91,7 @@ func (s *Server) serveForwardedCalls(conn net.Conn, linkNumber uint64) {
 				defer budget.Release(minForwardedCallBytes + byteCount)
 				session := s.newForwardedSession(callContext, &request)
 				defer session.containPanic(closeLink)
-				session.verifyToken(content[:request.TokenBytes])
+				session.verifyToken(content[:request.TokenBytes], session.acquireTokenSlot)
 				writer.send(session.answerForwarded(request.ID, content[request.TokenBytes:]))
 			})
 		}

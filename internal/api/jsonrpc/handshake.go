@@ -2,6 +2,8 @@ package jsonrpc
 
 import (
 	"bytes"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +15,24 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 )
+
+// maxHandshakeDelay bounds the wait of a TLS or WebSocket handshake in Server.handshakes.
+const maxHandshakeDelay = 10 * time.Second
+
+var errHandshakeBacklog = errors.New("too many clients are connecting, try again or elsewhere")
+
+// paceTLSHandshakes returns a copy of config whose handshakes wait in s.handshakes after the client's first message,
+// which is before their key exchange and their signature.
+func (s *Server) paceTLSHandshakes(config *tls.Config) *tls.Config {
+	paced := config.Clone()
+	paced.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if !s.handshakes.wait(maxHandshakeDelay) {
+			return nil, errHandshakeBacklog
+		}
+		return nil, nil
+	}
+	return paced
+}
 
 // hasHeaderToken reports whether any line of a header lists token. It reads the raw lines, because the HTTP server
 // keeps only one of several Connection lines.
@@ -42,8 +62,9 @@ func normalizeHandshake(header *fasthttp.RequestHeader) []byte {
 
 // upgradeConnection takes the connection from the HTTP server, whose header buffer a WebSocket would otherwise keep.
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
-	handshake, handle := normalizeHandshake(&request.Request.Header), request.Conn().(detachable).getHandle()
+	handshake, handle := normalizeHandshake(&request.Request.Header), s.httpConn
 	socket := handle.Conn
+	s.httpConn = nil
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(buffered net.Conn) {
 		handle.isDetached.Store(true)
@@ -58,7 +79,8 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 
 // completeHandshake answers the handshake, and starts to serve the WebSocket. socket is closed when that ends.
 func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshake, received []byte) {
-	refusal := s.server.clients.addWebSocket(client)
+	s.rates = s.server.clients.pinRates(client, nil)
+	refusal := s.server.clients.addWebSocket(s.rates)
 	if refusal == nil {
 		refusal = s.acquire(s.server.webSockets, 1)
 	}
@@ -67,7 +89,8 @@ func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshak
 		if isAdmitted {
 			s.release(s.server.webSockets, 1)
 		}
-		s.server.clients.removeWebSocket(client)
+		s.server.clients.removeWebSocket(s.rates)
+		s.server.clients.unpinRates(s.rates)
 		_ = socket.Close()
 	}
 	var upgrader ws.Upgrader

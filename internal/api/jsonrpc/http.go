@@ -50,10 +50,10 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 }
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
-	client := s.options.TrustedProxies.findClient(request)
+	client, handle := s.options.TrustedProxies.findClient(request), getHandle(request.Conn())
 	session := &session{
 		server: s, ctx: s.callContext, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
-		rates: s.clients.getRates(client), tcp: getTCPConn(request.Conn()), client: client,
+		rates: s.httpConnections.selectClient(handle, client), tcp: getTCPConn(handle), client: client, httpConn: handle,
 	}
 	defer session.containPanic(func() { refuseHTTP(request, fasthttp.StatusInternalServerError, panicMessage) })
 	session.paceInput(max(minInputCostBytes, len(request.RequestURI())+len(request.Request.Header.RawHeaders())))
@@ -71,7 +71,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	isOriginAllowed := s.applyOriginPolicy(request)
 	switch {
 	case request.IsPost():
-		session.servePost(request, client)
+		session.servePost(request)
 	case request.IsOptions():
 		answerPreflight(request)
 	case request.IsGet() && hasHeaderToken(&request.Request.Header, fasthttp.HeaderUpgrade, "websocket"):
@@ -130,7 +130,11 @@ func (s *session) serveHandshake(request *fasthttp.RequestCtx, client netip.Addr
 		refuseHTTP(request, fasthttp.StatusForbidden, "the request's origin is not in allowed_origins")
 		return
 	}
-	s.authenticate(request)
+	if !s.server.handshakes.wait(maxHandshakeDelay) {
+		refuseHTTP(request, fasthttp.StatusServiceUnavailable, errHandshakeBacklog.Error())
+		return
+	}
+	s.authenticateHandshake(request)
 	if err := s.checkToken(time.Now()); err != nil {
 		refuseHTTP(request, fasthttp.StatusUnauthorized, "unauthorized: "+err.Error())
 		setUnauthorizedStatus(request)
@@ -143,16 +147,16 @@ func (s *session) serveHandshake(request *fasthttp.RequestCtx, client netip.Addr
 	s.upgradeConnection(request, client)
 }
 
-func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
-	if refusal := s.server.httpConnections.startRequest(request.Conn(), client); refusal != nil {
-		refuseHTTP(request, fasthttp.StatusServiceUnavailable, refusal.Message)
-		return
-	}
-	s.authenticate(request)
+func (s *session) servePost(request *fasthttp.RequestCtx) {
 	body := request.RequestBodyStream()
 	if body == nil {
 		body = bytes.NewReader(request.PostBody())
 	}
+	if refusal := s.server.httpConnections.startRequest(s.httpConn); refusal != nil {
+		s.refusePost(request, body, refusal)
+		return
+	}
+	s.authenticate(request)
 	exchange, err := s.answerMessage(body, int64(request.Request.Header.ContentLength()))
 	if err != nil {
 		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
@@ -170,6 +174,16 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	}
 	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
 	exchange.release()
+}
+
+// refusePost keeps the connection of a small request open. A new one would cost both ends more than the call.
+func (s *session) refusePost(request *fasthttp.RequestCtx, body io.Reader, refusal *Error) {
+	request.SetStatusCode(fasthttp.StatusServiceUnavailable)
+	request.SetBodyString(refusal.Message + "\n")
+	length := request.Request.Header.ContentLength()
+	if length < 0 || length > largeMessageBytes || s.discardMessage(body) != nil {
+		request.SetConnectionClose()
+	}
 }
 
 // answerMessage is receiveMessage for a session without a WebSocket, and returns once all calls have finished.

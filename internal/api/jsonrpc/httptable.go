@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
 
@@ -22,38 +23,52 @@ const maxIdleHeaderBytes = 1 << 30
 //
 // A connection is busy from startRequest until its response is written, and counts against its client's share for that time.
 // In every other state a new connection may replace it, here and in the listener. So no client can hold one outside its share.
+//
+// A request takes no lock. The order of eviction is therefore that of the clock algorithm, which approximates LRU.
 type httpTable struct {
 	maxCount, maxIdleCount int
 	clients                *clientTable
 	refusal                *Error
+	busyCount              atomic.Int64
 	mu                     struct {
 		sync.Mutex
-		entries map[net.Conn]*httpEntry
-		// idle holds the net.Conn values that are not busy, in the order of eviction.
-		idle list.List
+		// connections holds the *detachableConn values that are not stateRemoved.
+		connections list.List
 	}
 }
 
+// The values of httpEntry.state.
+const (
+	// stateRemoved is that of a connection that was evicted, has ended, or was never added.
+	stateRemoved int32 = iota
+	stateIdle
+	// stateRecent is stateIdle for a connection that was added or used since the last search for one to evict passed it.
+	stateRecent
+	stateBusy
+)
+
+// httpEntry is what the httpTable knows of one connection.
 type httpEntry struct {
-	// element is nil while the connection is busy with a request of client.
+	state atomic.Int32
+	// element is guarded by httpTable.mu.
 	element *list.Element
-	client  netip.Addr
+	// rates are the pinned ones of the last request's client. The connection's goroutine owns them.
+	rates *clientRates
 }
 
 func newHTTPTable(limits Limits, clients *clientTable) *httpTable {
-	table := &httpTable{
+	return &httpTable{
 		maxCount: limits.MaxConnections, maxIdleCount: maxIdleHeaderBytes / max(limits.MaxHeaderBytes, 1),
 		clients: clients, refusal: newLimitError("max_connections", limits.MaxConnections),
 	}
-	table.mu.entries = map[net.Conn]*httpEntry{}
-	return table
 }
 
 // updateState implements fasthttp.Server.ConnState.
 func (t *httpTable) updateState(connection net.Conn, state fasthttp.ConnState) {
+	handle := getHandle(connection)
 	switch state {
 	case fasthttp.StateNew:
-		evicted := unwrapDetachable(t.addConnection(connection))
+		evicted := t.addConnection(handle)
 		if secured, isTLS := evicted.(*tls.Conn); isTLS {
 			// Its own Close would wait to write an alert.
 			evicted = secured.NetConn()
@@ -61,60 +76,89 @@ func (t *httpTable) updateState(connection net.Conn, state fasthttp.ConnState) {
 		if evicted != nil {
 			_ = evicted.Close()
 		}
-	case fasthttp.StateIdle, fasthttp.StateHijacked, fasthttp.StateClosed:
-		t.endRequest(connection, state == fasthttp.StateIdle)
+	case fasthttp.StateIdle:
+		t.endRequest(handle)
+	case fasthttp.StateHijacked, fasthttp.StateClosed:
+		t.endRequest(handle)
+		t.removeConnection(handle)
 	case fasthttp.StateActive:
 		// A connection that never completes its header stays idle.
 	}
 }
 
 // addConnection returns the connection that the caller must close, or nil. If all are busy, it admits one more, which gets the refusal.
-func (t *httpTable) addConnection(added net.Conn) (evicted net.Conn) {
+func (t *httpTable) addConnection(added *detachableConn) (evicted net.Conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	isFull := len(t.mu.entries) >= t.maxCount || t.mu.idle.Len() >= t.maxIdleCount
-	if oldest := t.mu.idle.Front(); oldest != nil && isFull {
-		evicted = t.mu.idle.Remove(oldest).(net.Conn)
-		delete(t.mu.entries, evicted)
+	count := t.mu.connections.Len()
+	idleCount := count - int(t.busyCount.Load())
+	if count >= t.maxCount || idleCount >= t.maxIdleCount {
+		evicted = t.evictLocked()
 	}
-	t.mu.entries[added] = &httpEntry{element: t.mu.idle.PushBack(added)}
+	added.entry.element = t.mu.connections.PushBack(added)
+	added.entry.state.Store(stateRecent)
 	return evicted
 }
 
-func (t *httpTable) startRequest(connection net.Conn, client netip.Addr) *Error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	entry := t.mu.entries[connection]
-	if entry == nil || len(t.mu.entries)-t.mu.idle.Len() >= t.maxCount {
-		return t.refusal
+// evictLocked removes a connection that is not busy and returns it, or nil. Its second pass also takes a recent one.
+func (t *httpTable) evictLocked() net.Conn {
+	connections := &t.mu.connections
+	count := connections.Len()
+	for index := range 2 * count {
+		handle := connections.Front().Value.(*detachableConn)
+		state := &handle.entry.state
+		if state.CompareAndSwap(stateIdle, stateRemoved) || index >= count && state.CompareAndSwap(stateRecent, stateRemoved) {
+			connections.Remove(handle.entry.element)
+			return handle.Conn
+		}
+		state.CompareAndSwap(stateRecent, stateIdle)
+		connections.MoveToBack(handle.entry.element)
 	}
-	if refusal := t.clients.addRequest(client); refusal != nil {
-		t.clients.removeRequest(client)
-		return refusal
-	}
-	t.mu.idle.Remove(entry.element)
-	entry.element, entry.client = nil, client
-	connlimit.SetIdle(connection, false)
 	return nil
 }
 
-// endRequest moves connection to the end of the idle list if isKept, and forgets it otherwise.
-func (t *httpTable) endRequest(connection net.Conn, isKept bool) {
+func (t *httpTable) removeConnection(handle *detachableConn) {
+	t.clients.unpinRates(handle.entry.rates)
+	handle.entry.rates = nil
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	entry := t.mu.entries[connection]
-	if entry == nil {
-		return
+	if handle.entry.state.Swap(stateRemoved) != stateRemoved {
+		t.mu.connections.Remove(handle.entry.element)
 	}
-	if entry.element == nil {
-		t.clients.removeRequest(entry.client)
-		connlimit.SetIdle(connection, true)
-	} else {
-		t.mu.idle.Remove(entry.element)
+}
+
+// selectClient returns the rates of client, for which the connection's next request counts. It must not be busy.
+func (t *httpTable) selectClient(handle *detachableConn, client netip.Addr) *clientRates {
+	handle.entry.rates = t.clients.pinRates(client, handle.entry.rates)
+	return handle.entry.rates
+}
+
+// startRequest makes the connection busy, unless it returns a refusal. selectClient must precede it.
+func (t *httpTable) startRequest(handle *detachableConn) *Error {
+	entry := &handle.entry
+	refusal := t.clients.addRequest(entry.rates)
+	isAdmitted := t.busyCount.Add(1) <= int64(t.maxCount)
+	// An eviction can change the state from stateRecent to stateIdle, but not back.
+	if isAdmitted && refusal == nil {
+		isAdmitted = entry.state.CompareAndSwap(stateRecent, stateBusy) || entry.state.CompareAndSwap(stateIdle, stateBusy)
 	}
-	if isKept {
-		entry.element = t.mu.idle.PushBack(connection)
-	} else {
-		delete(t.mu.entries, connection)
+	if !isAdmitted {
+		refusal = t.refusal
+	}
+	if refusal != nil {
+		t.busyCount.Add(-1)
+		t.clients.removeRequest(entry.rates)
+		return refusal
+	}
+	connlimit.SetIdle(handle, false)
+	return nil
+}
+
+// endRequest does nothing unless the connection is busy.
+func (t *httpTable) endRequest(handle *detachableConn) {
+	if handle.entry.state.CompareAndSwap(stateBusy, stateRecent) {
+		t.busyCount.Add(-1)
+		t.clients.removeRequest(handle.entry.rates)
+		connlimit.SetIdle(handle, true)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,13 +68,60 @@ func TestOneClientCannotFillMaxConnections(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, readStatus(t, server.sendCall(t, "192.0.2.3", "path")))
 }
 
+func TestRefusedRequestKeepsItsConnection(t *testing.T) {
+	server := startServerBehindProxy(t, 100, 4)
+	server.sendCall(t, "192.0.2.1", "wait")
+	defer close(<-server.waiting)
+	connection := server.sendCall(t, "192.0.2.1", "path")
+	require.Equal(t, http.StatusServiceUnavailable, readStatus(t, connection))
+	_, err := io.WriteString(connection, formatPost("192.0.2.2", buildRequest("1", "path", "")))
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, readStatus(t, connection))
+}
+
+func TestClientsAreUnpinnedWithTheirConnections(t *testing.T) {
+	server := startServerBehindProxy(t, 8, 0)
+	socket := server.dial(t)
+	socket.call(buildRequest("1", "path", ""))
+	pinned := server.clients.getRates(netip.MustParseAddr("127.0.0.1"))
+	for index := range uint32(maxTrackedClients + 1) {
+		server.clients.getRates(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}))
+	}
+	require.Same(t, pinned, server.clients.getRates(netip.MustParseAddr("127.0.0.1")))
+	require.NoError(t, socket.Close())
+
+	// Most of these connections are evicted, some during a request.
+	var clients sync.WaitGroup
+	for index := range 32 {
+		connection := server.dialTCP(t)
+		clients.Go(func() {
+			defer connection.Close()
+			for requestIndex := range 20 {
+				client := fmt.Sprint("192.0.2.", (index+requestIndex/2)%5)
+				_, _ = io.WriteString(connection, formatPost(client, buildRequest("1", "path", "")))
+				_, _ = connection.Read(make([]byte, 4096))
+			}
+		})
+	}
+	clients.Wait()
+	require.Eventually(t, func() bool {
+		table := server.httpConnections
+		table.mu.Lock()
+		defer table.mu.Unlock()
+		server.clients.mu.Lock()
+		defer server.clients.mu.Unlock()
+		return table.mu.connections.Len() == 0 && table.busyCount.Load() == 0 && len(server.clients.mu.pinned) == 0
+	}, time.Minute, time.Millisecond)
+}
+
 func TestUnreadSmallResponseCountsAgainstTheClient(t *testing.T) {
 	server := startServerBehindProxy(t, 100, 4)
 	// A pipe has no buffer, so the server's write blocks until the client has read the whole response.
 	clientEnd, serverEnd := net.Pipe()
 	defer clientEnd.Close()
-	server.httpConnections.addConnection(serverEnd)
-	go func() { _ = server.http.ServeConn(serverEnd) }()
+	handle := getHandle(makeDetachable(serverEnd))
+	server.httpConnections.addConnection(handle)
+	go func() { _ = server.http.ServeConn(handle) }()
 	_, err := io.WriteString(clientEnd, formatPost("", buildRequest("1", "path", "")))
 	require.NoError(t, err)
 	first := make([]byte, 1)

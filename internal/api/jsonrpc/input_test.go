@@ -94,10 +94,11 @@ func checkRequestsNeedTurn(t *testing.T, requests string) bool {
 
 func newRequestServer(requests string) func(*Server, *socket.Conn) {
 	return func(server *Server, tcp *socket.Conn) {
-		server.httpConnections.updateState(tcp, fasthttp.StateNew)
-		for reader := bufio.NewReader(strings.NewReader(requests)); ; server.httpConnections.updateState(tcp, fasthttp.StateIdle) {
+		handle := makeDetachable(tcp)
+		server.httpConnections.updateState(handle, fasthttp.StateNew)
+		for reader := bufio.NewReader(strings.NewReader(requests)); ; server.httpConnections.updateState(handle, fasthttp.StateIdle) {
 			var request fasthttp.RequestCtx
-			if request.Init2(tcp, nil, false); request.Request.Read(reader) != nil {
+			if request.Init2(handle, nil, false); request.Request.Read(reader) != nil {
 				return
 			}
 			server.serveHTTP(&request)

@@ -181,7 +181,7 @@ func TestOneClientCannotFillThePort(t *testing.T) {
 	require.Contains(t, server.post(t, "/", buildRequest("1", "echo", "1")), "result")
 	// That request counts until the server has returned from the write, which may be after the client has read the response.
 	require.Eventually(t, func() bool {
-		return server.clients.addCounts(netip.MustParseAddr("127.0.0.1"), connectionCounts{}).http == 0
+		return server.clients.getRates(netip.MustParseAddr("127.0.0.1")).requestCount.Load() == 0
 	}, time.Minute, time.Millisecond)
 
 	request := buildRequest("1", "wait", "")

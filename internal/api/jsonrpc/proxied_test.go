@@ -127,7 +127,7 @@ func TestHeaderBuffersOfIdleConnectionsAreBounded(t *testing.T) {
 	table := newHTTPTable(limits, newClientTable(limits, 100))
 	first, second := net.Pipe()
 	third, _ := net.Pipe()
-	require.Nil(t, table.addConnection(first))
-	require.Nil(t, table.addConnection(second))
-	require.Equal(t, first, table.addConnection(third))
+	require.Nil(t, table.addConnection(getHandle(makeDetachable(first))))
+	require.Nil(t, table.addConnection(getHandle(makeDetachable(second))))
+	require.Equal(t, first, table.addConnection(getHandle(makeDetachable(third))))
 }

@@ -56,6 +56,7 @@ type method struct {
 	isBesidePayments bool
 	// isForwarded is set by ForwardMethods. A replica then checks the condition of a call.
 	isForwarded bool
+	priority    Priority
 	counter     prometheus.Counter
 }
 
@@ -64,7 +65,7 @@ type Options struct {
 	Limits     Limits
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// TLS makes the server speak HTTPS and WSS.
+	// TLS makes the server speak HTTPS and WSS. The server replaces its GetConfigForClient.
 	TLS *tls.Config
 	// TrustedProxies may name the client whose rates a request counts against.
 	TrustedProxies TrustedProxies
@@ -95,6 +96,8 @@ type Server struct {
 	computeSlots     chan struct{}
 	tokenSlots       chan struct{}
 	workers          *workerPool
+	// polls and handshakes hold the work that gives way to payments.
+	polls, handshakes *lowPriorityQueue
 	// forwarder is nil without ForwardMethods.
 	forwarder *forwarder
 
@@ -134,6 +137,8 @@ func NewServer(options Options) *Server {
 	server.parseSlots = make(chan struct{}, cap(server.readTurns))
 	server.computeSlots = make(chan struct{}, cap(server.readTurns))
 	server.tokenSlots = make(chan struct{}, cap(server.readTurns))
+	server.polls = newLowPriorityQueue(cap(server.readTurns))
+	server.handshakes = newLowPriorityQueue(cap(server.readTurns))
 	server.waitingCalls = [classCount]*Budget{
 		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),
 		classPayment: server.newBudget("max_waiting_payments", limits.MaxWaitingPayments, limits.MaxBatchCalls),
@@ -220,7 +225,7 @@ func (s *Server) register(name string, method *method) {
 // Any error of Accept ends it, so a node passes a connlimit.Listener.
 func (s *Server) Serve(listener net.Listener) error {
 	if s.options.TLS != nil {
-		listener = tls.NewListener(listener, s.options.TLS)
+		listener = tls.NewListener(listener, s.paceTLSHandshakes(s.options.TLS))
 	}
 	listener = &onceClosedListener{Listener: listener, close: sync.OnceValue(listener.Close)}
 	defer func() { _ = listener.Close() }()

@@ -39,6 +39,8 @@ type session struct {
 	// conn is nil over HTTP, where httpDone counts the incomplete response.
 	conn     *Conn
 	httpDone sync.WaitGroup
+	// httpConn is nil on a WebSocket, and for a call that a light gateway has forwarded.
+	httpConn *detachableConn
 	// computeQueue holds a token of the one call that waits for a compute slot. Most sessions never create it.
 	computeQueue     chan struct{}
 	computeQueueOnce sync.Once
@@ -215,6 +217,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 			hasPayment = method != nil && method.class == classPayment
 		}
 	}
+	s.delayPolls(exchange)
 	exchange.selectGrant()
 	hasUnpairedPayment := hasPayment
 	for index := range exchange.calls {
@@ -273,6 +276,9 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 	}
 	if refusal := call.exchange.callRefusal; refusal != nil {
 		return nil, refusal
+	}
+	if call.exchange.isShed && method.priority == PrioritySheddable {
+		return nil, errPollShed
 	}
 	if !method.isBesidePayments && !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
 		return nil, s.server.clients.refusals[method.class]

@@ -50,6 +50,9 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 	} {
 		server.HandleStaged(name, method.rule, withReadErrors(a.withStaleMark(method.handler)))
 	}
+	server.SetPriority("zanzibar_getTransactionStatus", jsonrpc.PrioritySheddable)
+	server.SetPriority("eth_getBalance", jsonrpc.PrioritySheddable)
+	server.SetPriority("eth_getTransactionReceipt", jsonrpc.PriorityDelayed)
 	// ethers reads this nonce after a null receipt. Before it signs, it reads the pending one.
 	server.SetParamRule("eth_getTransactionCount", 1, "latest", access.RuleAddressPoll)
 	server.HandleBesidePayments("eth_blockNumber", access.RulePublicPoll,

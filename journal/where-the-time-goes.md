@@ -88,3 +88,8 @@ The machines mostly waited: no role computed for half of its time, even in the c
 4. **Refusals feed themselves.** The goodput at 500,000/s was below that at 250,000/s.
 
 **Wrong guess.** The signatures are the largest cost on one machine, so they were expected to be the first queue here. They were the shortest phase at the two lower loads, and the verifiers were half idle in the collapse.
+
+## After the redesign
+
+**The question.** The new hot path has run only on one machine, which is out of CPU time at 300,000 payments/s. With 100 million wallets on separate machines, which role or phase ends the way to 500,000/s, and does the answer need a change of the protocol, which is cheap only until the formats freeze?
+Light gateways have never run at that size either.

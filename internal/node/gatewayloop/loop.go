@@ -22,6 +22,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
@@ -271,14 +272,25 @@ func newFinalRecord(location *archiveapi.PaymentLocation) chainview.PaymentRecor
 
 // WriteSnapshot implements archiveapi.SnapshotSource for a machine with accounts of its own.
 func (f *Loop) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
+	reader, unshare := f.shareAccounts()
+	defer unshare()
+	return reader.WriteSnapshot(writer)
+}
+
+// WriteDelta implements statefiles.DeltaSource for the same.
+func (f *Loop) WriteDelta(writer io.Writer, previous *ledger.Delta) (*ledger.Delta, error) {
+	reader, unshare := f.shareAccounts()
+	defer unshare()
+	return reader.WriteDelta(writer, previous)
+}
+
+func (f *Loop) shareAccounts() (_ *execution.Reader, unshare func()) {
 	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	source := f.Machine.Replica()
-	reader := source.Share()
-	f.mutex.Unlock()
-	defer func() {
+	return source.Share(), func() {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		source.Unshare()
-	}()
-	return reader.WriteSnapshot(writer)
+	}
 }

@@ -38,6 +38,8 @@ type stateSource interface {
 	Run(ctx context.Context, source archiveapi.SnapshotSource)
 }
 
+var _ statefiles.DeltaSource = (*gatewayloop.Loop)(nil)
+
 // gatewayState gives a gateway's follower its first state, and the blocks or snapshots with which it catches up.
 type gatewayState struct {
 	follower  *gatewayloop.Loop

@@ -9,7 +9,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 )
 
 // finalBlockQueue passes the sealer's final blocks to the archive, whose own queue has a lock that readers take.
@@ -111,4 +113,11 @@ func (s snapshotSource) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 		flush()
 		return writer.Write(data)
 	}))
+}
+
+var _ statefiles.DeltaSource = snapshotSource{}
+
+// WriteDelta needs no flush, because a delta does not raise the durable height.
+func (s snapshotSource) WriteDelta(writer io.Writer, previous *ledger.Delta) (*ledger.Delta, error) {
+	return s.accounts.WriteDelta(writer, previous)
 }

@@ -37,7 +37,7 @@ type Reader struct {
 	// mu is only for readers.
 	mu struct {
 		sync.Mutex
-		// snapshotSequences has an element for each WriteSnapshot in progress.
+		// snapshotSequences has an element for each WriteSnapshot and WriteDelta in progress.
 		snapshotSequences []uint64
 	}
 }
@@ -148,16 +148,30 @@ func (r *Reader) Retain(sequence uint64) { r.retainedFloor.Store(sequence) }
 // WriteSnapshot writes the state after the final seal, and returns that seal. It fails with
 // ledger.ErrVersionUnavailable if writer is so slow that the chain exceeds its limits.
 func (r *Reader) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
+	snapshot, release := r.retainFinal()
+	defer release()
+	return snapshot.Seal(), r.accounts.WriteSnapshot(writer, snapshot)
+}
+
+// WriteDelta is WriteSnapshot for the changes since previous, as ledger.Reader.WriteDelta describes.
+func (r *Reader) WriteDelta(writer io.Writer, previous *ledger.Delta) (*ledger.Delta, error) {
+	snapshot, release := r.retainFinal()
+	defer release()
+	return r.accounts.WriteDelta(writer, snapshot, previous)
+}
+
+// retainFinal returns the state after the final seal, which the chain keeps until the call of release.
+func (r *Reader) retainFinal() (_ *ledger.Snapshot, release func()) {
 	// The floor is set before the seal is chosen. Release does the opposite, so it either sees the floor or keeps the
 	// seal.
 	floor := r.GetFinal().Sequence
 	r.updateSnapshotFloor(func(sequences []uint64) []uint64 { return append(sequences, floor) })
-	defer r.updateSnapshotFloor(func(sequences []uint64) []uint64 {
-		index := slices.Index(sequences, floor)
-		return slices.Delete(sequences, index, index+1)
-	})
-	snapshot := r.published.Load().final
-	return snapshot.Seal(), r.accounts.WriteSnapshot(writer, snapshot)
+	return r.published.Load().final, func() {
+		r.updateSnapshotFloor(func(sequences []uint64) []uint64 {
+			index := slices.Index(sequences, floor)
+			return slices.Delete(sequences, index, index+1)
+		})
+	}
 }
 
 func (r *Reader) updateSnapshotFloor(update func(sequences []uint64) []uint64) {

@@ -82,6 +82,17 @@ func (j *undoJournal) findOldestUndo(index uint32, record *accountRecord, at Ver
 	return undo
 }
 
+func (j *undoJournal) containsVersion(at Version) bool {
+	return j.start <= uint64(at) && uint64(at) <= j.end
+}
+
+// restoreRecord gives a copy of the record of an account its value at a readable version.
+func (j *undoJournal) restoreRecord(index uint32, record *accountRecord, at Version) {
+	if undo := j.findOldestUndo(index, record, at); undo != nil {
+		record.Account = undo.before
+	}
+}
+
 // getSubject returns the account with that index, or the record if the index has recordFlag.
 func (l *Ledger) getSubject(index uint32) *accountRecord {
 	if index&recordFlag != 0 {
@@ -102,14 +113,17 @@ func (l *Ledger) readAccount(index uint32, at Version) *Account {
 // writeAccount sets the value of an account. Reader explains the order of the stores.
 func (l *Ledger) writeAccount(index uint32, isCreated bool, value *Account) {
 	record := l.accounts.getRecord(index)
-	if !l.isReplaying {
-		l.journalAccount(index, record, isCreated)
-	}
+	l.journalAccount(index, record, isCreated)
 	l.accounts.setAccount(record, value)
 }
 
-// journalAccount appends the undo record of an account, unless the open group has one.
+// journalAccount appends the undo record of an account, unless the open group has one. A replay only notes the
+// position, for a delta.
 func (l *Ledger) journalAccount(index uint32, record *accountRecord, isCreated bool) {
+	if l.isReplaying {
+		record.newestUndo = uint32(l.journal.end)
+		return
+	}
 	previous, previousPosition := l.journal.findNewestUndo(index, record, l.journal.start)
 	if previous != nil && previousPosition >= uint64(l.checkpoint) {
 		return
@@ -175,6 +189,8 @@ func (l *Ledger) Revert(to Version) {
 	}
 	l.suspendReads()
 	defer l.resumeReads()
+	l.revertedEnd = max(l.revertedEnd, l.journal.end)
+	l.records.deletionLog.revertTo(to)
 	for position := l.journal.end; position > uint64(to); {
 		position--
 		switch undo := l.journal.getElement(position); {

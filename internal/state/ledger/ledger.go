@@ -62,6 +62,10 @@ type Ledger struct {
 	journal  undoJournal
 	// checkpoint is the newest readable version. Later undo records belong to the open group of changes.
 	checkpoint Version
+	// revertedEnd is the greatest end that the journal had before a Revert.
+	revertedEnd uint64
+	// origin describes the state at version 0. No two ledgers share one, so it also identifies the ledger in a Delta.
+	origin *deltaBase
 	// totalSupply is the sum of all balances. Payments conserve it, so no balance can overflow.
 	totalSupply uint256.Int
 	// block is the result of the last SelectBlock.
@@ -89,6 +93,7 @@ type Ledger struct {
 func New(genesis *chain.Genesis) *Ledger {
 	return &Ledger{
 		genesis: genesis,
+		origin:  new(deltaBase),
 		block:   rule.NewBlock(chain.Schedule{Genesis: genesis}, 0, genesis.Timestamp),
 		fees:    blockFees{account: genesis.FeeAccount, accountIndex: noAccountIndex},
 	}
@@ -130,6 +135,8 @@ func (l *Ledger) Clone() *Ledger {
 		notices:       l.notices.clone(),
 		journal:       undoJournal{l.journal.clone()},
 		checkpoint:    l.checkpoint,
+		revertedEnd:   l.revertedEnd,
+		origin:        new(*l.origin),
 		totalSupply:   l.totalSupply,
 		fees:          l.fees,
 		omitsAccounts: l.omitsAccounts,
@@ -152,7 +159,7 @@ func (l *Ledger) CloneWithoutAccounts() *Ledger {
 func (l *Ledger) Close() {
 	l.accounts.free()
 	l.records.table.free()
-	*l = Ledger{genesis: l.genesis, isClosed: true}
+	*l = Ledger{genesis: l.genesis, origin: new(deltaBase), isClosed: true}
 }
 
 // AccountCount returns the number of accounts in the newest state.

@@ -42,6 +42,16 @@ type sharedTables struct {
 	// journal has only chunks and start. Its end is journalEnd, which all tables between two reverts share.
 	journal    chunkList[undoRecord]
 	journalEnd *atomic.Uint64
+	// revertedEnd is that of the ledger.
+	revertedEnd uint64
+}
+
+// getTable returns the accounts, or the records if flag is recordFlag.
+func (s *sharedTables) getTable(flag uint32) *accountTable {
+	if flag == recordFlag {
+		return &s.records
+	}
+	return &s.accounts
 }
 
 // Share returns the Reader of the ledger. From then on the ledger writes with atomic stores, which are
@@ -65,10 +75,11 @@ func (l *Ledger) Unshare() {
 
 func (l *Ledger) describeTables(journalEnd *atomic.Uint64) *sharedTables {
 	return &sharedTables{
-		accounts:   accountTable{pages: l.accounts.pages, index: l.accounts.index},
-		records:    accountTable{pages: l.records.table.pages, index: l.records.table.index},
-		journal:    chunkList[undoRecord]{chunks: l.journal.chunks, start: l.journal.start},
-		journalEnd: journalEnd,
+		accounts:    accountTable{pages: l.accounts.pages, index: l.accounts.index},
+		records:     accountTable{pages: l.records.table.pages, index: l.records.table.index},
+		journal:     chunkList[undoRecord]{chunks: l.journal.chunks, start: l.journal.start},
+		journalEnd:  journalEnd,
+		revertedEnd: l.revertedEnd,
 	}
 }
 
@@ -123,33 +134,36 @@ func (r *Reader) readRecords(
 		if tables == nil {
 			continue
 		}
-		table := &tables.accounts
-		if flag == recordFlag {
-			table = &tables.records
-		}
+		table := tables.getTable(flag)
 		first, exists := findFirst(table)
 		clear(records)
 		for offset := 0; exists && offset < len(records); offset++ {
 			table.getRecord(first + uint32(offset)).loadShared(&records[offset])
 		}
-		end := tables.journalEnd.Load()
-		newest := r.tables.Load()
-		if newest == nil || newest.journalEnd != tables.journalEnd {
+		journal, isCurrent := r.loadJournal(tables)
+		if !isCurrent {
 			continue
 		}
-		journal := undoJournal{newest.journal}
-		journal.end = end
-		if uint64(at) < journal.start || uint64(at) > journal.end {
+		if !journal.containsVersion(at) {
 			return false
 		}
 		for offset := 0; exists && offset < len(records); offset++ {
-			record := &records[offset]
-			if undo := journal.findOldestUndo((first+uint32(offset))|flag, record, at); undo != nil {
-				record.Account = undo.before
-			}
+			journal.restoreRecord((first+uint32(offset))|flag, &records[offset], at)
 		}
 		return true
 	}
+}
+
+// loadJournal returns the journal for the records that have been loaded from tables, or false after a Revert.
+func (r *Reader) loadJournal(tables *sharedTables) (undoJournal, bool) {
+	end := tables.journalEnd.Load()
+	newest := r.tables.Load()
+	if newest == nil || newest.journalEnd != tables.journalEnd {
+		return undoJournal{}, false
+	}
+	journal := undoJournal{newest.journal}
+	journal.end = end
+	return journal, true
 }
 
 // addressWords is an address in the units of atomic access.

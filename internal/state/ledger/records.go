@@ -20,6 +20,7 @@ type recordState struct {
 	expiries, timers expiryQueue
 	// frozenFilter has a bit for each account that has been frozen since the load. It is nil if there is none.
 	frozenFilter *[frozenFilterBits / 64]uint64
+	deletionLog  deletionLog
 }
 
 func getFilterBit(address *common.Address) uint32 {
@@ -77,6 +78,7 @@ func (s *recordState) indexChange(index uint32, value *Account, at Version) {
 
 func (s *recordState) clone() recordState {
 	clone := recordState{table: s.table.clone(), expiries: s.expiries.clone(), timers: s.timers.clone()}
+	clone.deletionLog = deletionLog{chunkList: s.deletionLog.clone(), droppedVersion: s.deletionLog.droppedVersion}
 	if s.frozenFilter != nil {
 		clone.frozenFilter = new(*s.frozenFilter)
 	}
@@ -97,8 +99,10 @@ func (l *Ledger) writeRecord(key *effects.Key, index uint32, record effects.Reco
 		index = table.createKey(key, l.getGrowthMode())
 	}
 	stored := table.getRecord(index)
-	if !l.isReplaying {
-		l.journalAccount(index|recordFlag, stored, false)
+	l.journalAccount(index|recordFlag, stored, false)
+	if record.Value.IsZero() {
+		// A replay advances the journal after the batch.
+		l.records.deletionLog.addKey(key, Version(l.journal.end)+Version(convertToInt(l.isReplaying)), table.count)
 	}
 	value := encodeRecord(key, &record)
 	l.records.indexChange(index, &value, Version(l.journal.end))

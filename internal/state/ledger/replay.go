@@ -114,6 +114,13 @@ func (r *Replayer) replayBatch(l *Ledger, batch *chain.Entry) error {
 			return fmt.Errorf("payment %d: %w", index, err)
 		}
 	}
-	l.creditCollectedFees()
+	l.finishReplayedBatch()
 	return nil
+}
+
+// finishReplayedBatch gives the state after the batch a version of its own, which a delta relies on.
+func (l *Ledger) finishReplayedBatch() {
+	l.creditCollectedFees()
+	l.appendNoticeUndo()
+	l.Release(l.Checkpoint())
 }

@@ -68,6 +68,7 @@ func decodeAccount(encoded *[EncodedAccountBytes]byte, record *accountRecord) {
 	for index := range record.Balance {
 		record.Balance[index] = binary.LittleEndian.Uint64(encoded[common.AddressLength+8+8*index:])
 	}
+	record.newestUndo = loadedUndo
 }
 
 // Snapshot describes the state at one version, for a Reader that writes it later. It is immutable.
@@ -80,6 +81,9 @@ type Snapshot struct {
 	notices chunkList[noticeRecord]
 	// recordCount bounds the indexes of the records that exist at that version.
 	recordCount uint32
+	// origin and deletions are those of the ledger, for a delta.
+	origin    *deltaBase
+	deletions deletionLog
 }
 
 // PrepareSnapshot describes the state at a readable version, which is the state after seal. It copies no account.
@@ -99,6 +103,7 @@ func (l *Ledger) PrepareSnapshot(seal *chain.Entry, at Version) *Snapshot {
 	}
 	return &Snapshot{
 		genesis: l.genesis, header: header, at: at, notices: l.notices.records, recordCount: l.records.table.count,
+		origin: l.origin, deletions: l.records.deletionLog,
 	}
 }
 
@@ -125,10 +130,10 @@ func (r *Reader) WriteSnapshot(writer io.Writer, snapshot *Snapshot) error {
 	frames := &frameWriter{writer: writer}
 	err := snapshot.writeHeader(frames)
 	if err == nil {
-		err = r.writeAccounts(frames, snapshot)
+		err = r.writeAccounts(frames, snapshot, 0)
 	}
 	if err == nil {
-		err = snapshot.writeNotices(frames)
+		err = snapshot.writeNotices(frames, 0)
 	}
 	if err == nil {
 		err = r.writeRecords(frames, snapshot)
@@ -154,10 +159,11 @@ func (s *Snapshot) writeHeader(frames *frameWriter) error {
 	return frames.writeFrame(func(buffer []byte) []byte { return append(buffer, chain.MustEncodeRLP(&header)...) })
 }
 
-func (r *Reader) writeAccounts(frames *frameWriter, snapshot *Snapshot) error {
+// writeAccounts writes the accounts from the index first on.
+func (r *Reader) writeAccounts(frames *frameWriter, snapshot *Snapshot, first uint32) error {
 	accountCount := uint32(snapshot.header.AccountCount)
 	records := make([]accountRecord, min(accountsPerFrame, accountCount))
-	for first := uint32(0); first < accountCount; first += accountsPerFrame {
+	for ; first < accountCount; first += accountsPerFrame {
 		records = records[:min(accountsPerFrame, accountCount-first)]
 		if !r.readRecords(records, 0, snapshot.at, func(*accountTable) (uint32, bool) { return first, true }) {
 			return fmt.Errorf("%w: version %d was released at account %d of %d",
@@ -170,8 +176,9 @@ func (r *Reader) writeAccounts(frames *frameWriter, snapshot *Snapshot) error {
 	return nil
 }
 
-func (s *Snapshot) writeNotices(frames *frameWriter) error {
-	for position := uint64(0); position < s.header.NoticeCount; {
+// writeNotices writes the notices from position on.
+func (s *Snapshot) writeNotices(frames *frameWriter, position uint64) error {
+	for position < s.header.NoticeCount {
 		err := frames.writeFrame(func(buffer []byte) []byte {
 			for ; position < s.header.NoticeCount && len(buffer) < framePayloadBytes; position++ {
 				buffer = append(buffer, chain.MustEncodeRLP(&s.notices.getElement(position).Notice)...)
@@ -213,7 +220,12 @@ func ReadSnapshot(reader io.Reader, genesis *chain.Genesis) (*Ledger, *chain.Ent
 		ledger.Close()
 		return nil, nil, fmt.Errorf("read snapshot: %w", err)
 	}
+	ledger.setOrigin(header)
 	return ledger, header.Seal, nil
+}
+
+func (l *Ledger) setOrigin(header *snapshotHeader) {
+	l.origin = &deltaBase{Block: header.Seal.Block, AccountCount: header.AccountCount, NoticeCount: header.NoticeCount}
 }
 
 // ReadSnapshotSeal returns the seal of a snapshot from its header.
@@ -226,34 +238,24 @@ func ReadSnapshotSeal(reader io.Reader, genesis *chain.Genesis) (*chain.Entry, e
 }
 
 func readSnapshotHeader(frames *frameReader, genesis *chain.Genesis) (*snapshotHeader, error) {
-	preamble, err := frames.readBytes(len(snapshotMagic) + 4)
-	if err != nil {
-		return nil, err
-	}
-	if magic := string(preamble[:len(snapshotMagic)]); magic != snapshotMagic {
-		return nil, fmt.Errorf("%w: magic %q, expected %q", ErrCorruptSnapshot, magic, snapshotMagic)
-	}
-	if version := binary.LittleEndian.Uint32(preamble[len(snapshotMagic):]); version < unchangedSnapshotVersion || version > SnapshotFormatVersion {
-		return nil, fmt.Errorf("%w: format version %d, expected 1 to %d", ErrIncompatibleSnapshot, version, SnapshotFormatVersion)
-	}
-	payload, err := frames.readFrame()
-	if err != nil {
-		return nil, err
-	}
 	header := new(snapshotHeader)
-	if err := rlp.DecodeBytes(payload, header); err != nil {
-		return nil, fmt.Errorf("%w: header: %w", ErrCorruptSnapshot, err)
+	if err := frames.readHeader(snapshotMagic, SnapshotFormatVersion, header); err != nil {
+		return nil, err
 	}
-	if expected := genesis.ComputeHash(); header.GenesisHash != expected {
-		return nil, fmt.Errorf("%w: genesis hash %s, expected %s", ErrIncompatibleSnapshot, header.GenesisHash, expected)
+	return header, header.checkFields(genesis)
+}
+
+func (h *snapshotHeader) checkFields(genesis *chain.Genesis) error {
+	if expected := genesis.ComputeHash(); h.GenesisHash != expected {
+		return fmt.Errorf("%w: genesis hash %s, expected %s", ErrIncompatibleSnapshot, h.GenesisHash, expected)
 	}
-	if err := header.Seal.GetProtocolVersion().CheckSupport(header.Seal.Block); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrIncompatibleSnapshot, err)
+	if err := h.Seal.GetProtocolVersion().CheckSupport(h.Seal.Block); err != nil {
+		return fmt.Errorf("%w: %w", ErrIncompatibleSnapshot, err)
 	}
-	if header.Seal.Seal() == nil || header.AccountCount > maxAccountCount {
-		return nil, fmt.Errorf("%w: header has no valid seal, or more than %d accounts", ErrCorruptSnapshot, maxAccountCount)
+	if h.Seal.Seal() == nil || h.AccountCount > maxAccountCount {
+		return fmt.Errorf("%w: header has no valid seal, or more than %d accounts", ErrCorruptSnapshot, maxAccountCount)
 	}
-	return header, nil
+	return nil
 }
 
 func (l *Ledger) readNotices(frames *frameReader, noticeCount uint64) error {

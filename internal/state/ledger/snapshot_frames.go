@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/rlp"
 )
 
 // A frame is: payload length (4 bytes), payload, checksum (4 bytes). The checksum covers the lengths and
@@ -71,4 +73,42 @@ func (r *frameReader) readFrame() ([]byte, error) {
 		return nil, fmt.Errorf("%w: frame checksum %08x, expected %08x", ErrCorruptSnapshot, stored, r.checksum)
 	}
 	return frame[:length], nil
+}
+
+// readHeader checks the magic and the format version of a file, and decodes its first frame into header.
+func (r *frameReader) readHeader(expectedMagic string, maxVersion uint32, header any) error {
+	preamble, err := r.readBytes(len(expectedMagic) + 4)
+	if err != nil {
+		return err
+	}
+	if magic := string(preamble[:len(expectedMagic)]); magic != expectedMagic {
+		return fmt.Errorf("%w: magic %q, expected %q", ErrCorruptSnapshot, magic, expectedMagic)
+	}
+	if version := binary.LittleEndian.Uint32(preamble[len(expectedMagic):]); version < 1 || version > maxVersion {
+		return fmt.Errorf("%w: format version %d, expected 1 to %d", ErrIncompatibleSnapshot, version, maxVersion)
+	}
+	payload, err := r.readFrame()
+	if err != nil {
+		return err
+	}
+	if err := rlp.DecodeBytes(payload, header); err != nil {
+		return fmt.Errorf("%w: header: %w", ErrCorruptSnapshot, err)
+	}
+	return nil
+}
+
+// readSection passes on each payload up to an empty frame. Each must consist of items of itemBytes.
+func (r *frameReader) readSection(itemBytes int, handlePayload func([]byte) error) error {
+	for {
+		payload, err := r.readFrame()
+		if err != nil || len(payload) == 0 {
+			return err
+		}
+		if len(payload)%itemBytes != 0 {
+			return fmt.Errorf("%w: a frame of %d bytes, expected items of %d", ErrCorruptSnapshot, len(payload), itemBytes)
+		}
+		if err := handlePayload(payload); err != nil {
+			return err
+		}
+	}
 }

@@ -129,13 +129,7 @@ func (t *accountTable) indexShared(first, end int, flag uint32) *accountRecord {
 	for ; first < end; first += prefetchCount {
 		group := hashes[:min(prefetchCount, end-first)]
 		for offset := range group {
-			record := t.getRecord(uint32(first + offset))
-			if flag == recordFlag {
-				key := record.decodeKey()
-				group[offset] = hashKey(&key)
-			} else {
-				group[offset] = hashAddress(&record.address)
-			}
+			group[offset] = t.getRecord(uint32(first + offset)).computeHash(flag)
 		}
 		t.index.loadSharedSlots(group)
 		for offset, hash := range group {
@@ -145,6 +139,15 @@ func (t *accountTable) indexShared(first, end int, flag uint32) *accountRecord {
 		}
 	}
 	return nil
+}
+
+// computeHash returns the hash of the address, or with recordFlag of the key.
+func (a *accountRecord) computeHash(flag uint32) uint64 {
+	if flag == recordFlag {
+		key := a.decodeKey()
+		return hashKey(&key)
+	}
+	return hashAddress(&a.address)
 }
 
 // loadSharedSlots prefetches the slots of hashes while other goroutines insert.

@@ -15,6 +15,14 @@ func (r *Reader) writeRecords(frames *frameWriter, snapshot *Snapshot) error {
 	if !snapshot.header.HasRecords {
 		return nil
 	}
+	if err := r.writeLiveRecords(frames, snapshot); err != nil {
+		return err
+	}
+	return frames.writeAccountFrame(nil)
+}
+
+// writeLiveRecords writes no empty frame.
+func (r *Reader) writeLiveRecords(frames *frameWriter, snapshot *Snapshot) error {
 	stored := make([]accountRecord, min(accountsPerFrame, snapshot.recordCount))
 	for first := uint32(0); first < snapshot.recordCount; first += accountsPerFrame {
 		stored = stored[:min(accountsPerFrame, snapshot.recordCount-first)]
@@ -30,7 +38,7 @@ func (r *Reader) writeRecords(frames *frameWriter, snapshot *Snapshot) error {
 			return err
 		}
 	}
-	return frames.writeAccountFrame(nil)
+	return nil
 }
 
 func (w *frameWriter) writeAccountFrame(records []accountRecord) error {
@@ -44,24 +52,28 @@ func (w *frameWriter) writeAccountFrame(records []accountRecord) error {
 
 // readRecordFrames calls handleRecord for each record of a snapshot with that header.
 func readRecordFrames(frames *frameReader, header *snapshotHeader, handleRecord func(*accountRecord) error) error {
-	for hasMore := header.HasRecords; hasMore; {
-		payload, err := frames.readFrame()
-		if err != nil {
-			return err
-		}
-		if len(payload)%EncodedAccountBytes != 0 {
-			return fmt.Errorf("%w: a frame of %d bytes, expected whole records", ErrCorruptSnapshot, len(payload))
-		}
-		var stored accountRecord
+	if !header.HasRecords {
+		return nil
+	}
+	var stored accountRecord
+	return frames.readSection(EncodedAccountBytes, func(payload []byte) error {
 		for encoded := range slices.Chunk(payload, EncodedAccountBytes) {
 			decodeAccount((*[EncodedAccountBytes]byte)(encoded), &stored)
 			if err := handleRecord(&stored); err != nil {
 				return err
 			}
 		}
-		hasMore = len(payload) > 0
+		return nil
+	})
+}
+
+// decodeLiveKey returns the key of a record from a file, which has no deleted one.
+func (a *accountRecord) decodeLiveKey() (effects.Key, error) {
+	key := a.decodeKey()
+	if key.GetKind() == 0 || a.Balance.IsZero() {
+		return key, fmt.Errorf("%w: the record %x has no kind, or has the value 0", ErrCorruptSnapshot, key)
 	}
-	return nil
+	return key, nil
 }
 
 // readRecords fills the empty table of records, and then indexes it on all cores.
@@ -86,13 +98,13 @@ func (l *Ledger) readRecords(frames *frameReader, header *snapshotHeader) error 
 
 // appendLoadedRecord adds a record to the table, but not to its index.
 func (l *Ledger) appendLoadedRecord(stored *accountRecord) error {
-	key := stored.decodeKey()
-	if key.GetKind() == 0 || stored.Balance.IsZero() {
-		return fmt.Errorf("%w: the record %x has no kind, or has the value 0", ErrCorruptSnapshot, key)
+	key, err := stored.decodeLiveKey()
+	if err != nil {
+		return err
 	}
 	table := &l.records.table
 	record := table.appendRecord(forThroughput)
-	*record = accountRecord{Account: encodeRecord(&key, &effects.Record{}), address: stored.address}
+	*record = accountRecord{Account: encodeRecord(&key, &effects.Record{}), address: stored.address, newestUndo: loadedUndo}
 	l.records.indexChange(table.count-1, &stored.Account, 0)
 	record.Account = stored.Account
 	return nil

@@ -280,6 +280,10 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		s.exchangeSignatures(groupCtx)
 		return nil
 	})
+	group.Go(func() error {
+		s.state.RunDeltas(groupCtx, source)
+		return nil
+	})
 	if s.uploader != nil {
 		group.Go(func() error {
 			s.uploader.Run(groupCtx)

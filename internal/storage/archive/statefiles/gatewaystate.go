@@ -32,7 +32,7 @@ const (
 // GatewayState is a gateway's copy of the final state on its own disk, which spares it the download of a snapshot at a
 // start. Nothing depends on the files: they are deleted if they are damaged, outdated, of another chain, or cannot be written.
 //
-// Restore loads the newest snapshot, replays the stored blocks, and returns the result only once a producer has shown
+// Restore loads the newest snapshot and its deltas, replays the stored blocks, and returns the result only once a producer has shown
 // the same seal at that height. A seal's hash covers the whole chain before it. Run then stores each final block, and a
 // new snapshot whenever the blocks after the last one take as many bytes, or have a gap.
 type GatewayState struct {
@@ -155,6 +155,7 @@ func (g *GatewayState) removeFiles() {
 	if err := errors.Join(g.snapshots.removeAll(), g.Blocks.Prune(math.MaxUint64)); err != nil {
 		g.options.Logger.Warn("stored state is not deleted", "error", err)
 	}
+	g.deltaBytes.Store(0)
 }
 
 // Append queues a final block. It does not block.
@@ -175,6 +176,7 @@ func (g *GatewayState) Run(ctx context.Context, source archiveapi.SnapshotSource
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(func() { g.writeQueue(ctx) })
+	writing.Go(func() { g.RunDeltas(ctx, source) })
 	g.RepeatTask(ctx, "snapshot", func(ctx context.Context) error {
 		save := g.SaveSnapshotIfDue
 		if g.snapshots.getNewest().height == 0 && g.Height.Load() > 0 {

@@ -3,7 +3,6 @@ package statefiles
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"time"
@@ -42,8 +41,8 @@ func (s *Files) replayPipeline(ctx context.Context, current *state, pipeline *bl
 		} else if err != nil {
 			return err, ctx.Err()
 		}
-		if block.Entries[0].Parent != current.seal.Hash {
-			return nil, fmt.Errorf("block %d %w %s", block.Number(), errOtherChain, current.seal.Position())
+		if err := current.checkChild(block); err != nil {
+			return nil, err
 		}
 		if err := replayer.ReplayBlock(current.ledger, block); err != nil {
 			return nil, err
@@ -71,7 +70,6 @@ func (s *Files) replayStoredBlocks(ctx context.Context, current *state) error {
 		}
 		return err
 	})
-	s.replayCost.Store(0)
 	progress := newProgressLog(s.options.Logger)
 	stopCause, err := s.replayPipeline(ctx, current, pipeline, func(block *chain.Block) {
 		progress.logIfDue("replaying stored blocks", "block", block.Number(), "last_block", gap.First-1)

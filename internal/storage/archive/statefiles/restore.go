@@ -36,6 +36,14 @@ type state struct {
 	seal   *chain.Entry
 }
 
+// checkChild returns errOtherChain unless block follows the seal.
+func (s *state) checkChild(block *chain.Block) error {
+	if block.Entries[0].Parent != s.seal.Hash {
+		return fmt.Errorf("block %d %w %s", block.Number(), errOtherChain, s.seal.Position())
+	}
+	return nil
+}
+
 // Restore returns a state near the peers' newest, and the seal of its block. It loads the archive's own state, or
 // downloads a snapshot if that is quicker or a peer no longer has the next block, and then downloads the blocks after
 // it. If the disk has no readable state, it asks the peers until ctx ends. The caller sets Height.
@@ -143,7 +151,8 @@ func (s *Files) downloadState(ctx context.Context, minHeight uint64) (downloaded
 		return nil
 	})
 	if err == nil {
-		s.replayCost.Store(0)
+		s.resetCosts()
+		s.pruneDeltas(func(deltaFile) bool { return false })
 		s.options.Logger.Info("downloaded snapshot", "block", downloaded.seal.Block, "duration", time.Since(start))
 		s.options.HandleDownload(ctx, downloaded.seal.Block)
 	}
@@ -167,13 +176,11 @@ func (s *Files) loadState(ctx context.Context) (state, error) {
 		if base.height == 0 {
 			path = s.options.GenesisAccountsFile
 		}
-		loaded, err := s.loadBase(path, base.height)
+		loaded, err := s.restoreFromBase(ctx, path, base.height)
 		if err == nil {
-			if err = s.replayStoredBlocks(ctx, &loaded); err == nil {
-				s.options.Logger.Info("restored state", "snapshot", base.height, "block", loaded.seal.Block, "duration", time.Since(start))
-				return loaded, nil
-			}
-			loaded.ledger.Close()
+			s.options.Logger.Info("restored state",
+				"snapshot", base.height, "block", loaded.seal.Block, "duration", time.Since(start))
+			return loaded, nil
 		}
 		if ctx.Err() != nil {
 			return state{}, ctx.Err()

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -47,7 +49,7 @@ func (s *Files) RepeatTask(ctx context.Context, name string, task func(context.C
 }
 
 const (
-	// snapshotBytesPerSecond paces the periodic snapshots.
+	// snapshotBytesPerSecond paces the snapshots and the deltas together.
 	snapshotBytesPerSecond = 128 << 20
 	// The cost of a replay is counted in payments. A block and an entry each cost as much as these many.
 	BlockReplayCost = 200
@@ -79,8 +81,8 @@ type Options struct {
 	// ReadProofs is described at history.BlocksOptions.
 	ReadProofs func(number uint64) history.BlockProofs
 	Disk       diskio.Disk
-	// MinSnapshotCost and MinFastForwardCost replace their defaults unless they are 0.
-	MinSnapshotCost, MinFastForwardCost int64
+	// MinSnapshotCost, MinDeltaCost and MinFastForwardCost replace their defaults unless they are 0.
+	MinSnapshotCost, MinDeltaCost, MinFastForwardCost int64
 }
 
 // Files is the files from which a node rebuilds its ledger: snapshots, and the final blocks after them.
@@ -93,11 +95,18 @@ type Files struct {
 	genesisBytes int64
 	// snapshotJitter is the fraction by which snapshots come early, so that those of several nodes do not coincide.
 	snapshotJitter float64
+	writeLimiter   *rate.Limiter
+	// lastDelta is the newest delta that this process has saved, or nil. Only RunDeltas uses it.
+	lastDelta *ledger.Delta
+	// deltaBytes is the size of the stored deltas.
+	deltaBytes atomic.Int64
 
 	// Height is the newest block that the writer has finished, or that Restore has returned.
 	Height atomic.Uint64
 	// replayCost is the sum of getReplayCost over the blocks after the newest snapshot.
 	replayCost atomic.Int64
+	// deltaCost is that sum over the blocks that the next delta will stand for.
+	deltaCost atomic.Int64
 	// recentBlockCost is a moving average of getReplayCost.
 	recentBlockCost atomic.Int64
 	// Progress is notified when height or the coverage of a Store's index grows.
@@ -117,6 +126,8 @@ func (s *Files) open(options Options, snapshotCount int) error {
 	}
 	options.MinSnapshotCost = cmp.Or(options.MinSnapshotCost, DefaultMinSnapshotCost)
 	options.MinFastForwardCost = cmp.Or(options.MinFastForwardCost, defaultMinFastForwardCost)
+	options.MinDeltaCost = cmp.Or(options.MinDeltaCost, defaultMinDeltaCost)
+	s.writeLimiter = diskio.NewByteLimiter(snapshotBytesPerSecond)
 	s.options, s.snapshotJitter = options, rand.Float64()/4
 	if info, err := os.Stat(options.GenesisAccountsFile); err == nil {
 		s.genesisBytes = info.Size()
@@ -180,36 +191,58 @@ func (s *Files) CountReplayCost(block *chain.Block) {
 	const averagedBlockCount = 8
 	cost := getReplayCost(block)
 	s.replayCost.Add(cost)
+	s.deltaCost.Add(cost)
 	s.recentBlockCost.Add((cost - s.recentBlockCost.Load()) / averagedBlockCount)
 }
 
-// SaveSnapshotIfDue saves one if the replay would take too long, or would stop at a missing block.
+// resetCosts follows the load of a snapshot.
+func (s *Files) resetCosts() {
+	s.replayCost.Store(0)
+	s.deltaCost.Store(0)
+}
+
+func (s *Files) getSnapshotDueCost() int64 {
+	return max(s.options.MinSnapshotCost, s.getStateBytes()/snapshotBytesPerCost)
+}
+
+func (s *Files) applyJitter(dueCost int64) int64 {
+	return dueCost - int64(s.snapshotJitter*float64(dueCost))
+}
+
+// SaveSnapshotIfDue saves one if the replay would take too long, or would stop at a missing block, or if the deltas
+// take too much space.
 func (s *Files) SaveSnapshotIfDue(ctx context.Context, source archiveapi.SnapshotSource) error {
-	dueCost := max(s.options.MinSnapshotCost, s.getStateBytes()/snapshotBytesPerCost)
-	dueCost -= int64(s.snapshotJitter * float64(dueCost))
-	if s.replayCost.Load() < dueCost && s.Height.Load() <= s.DurableHeight() {
-		return nil
+	isReplayLong := s.replayCost.Load() >= s.applyJitter(s.getSnapshotDueCost())
+	hasGap := s.Height.Load() > s.DurableHeight()
+	if isReplayLong || hasGap || 2*s.deltaBytes.Load() >= s.getDeltaBudget() {
+		return s.SaveSnapshot(ctx, source)
 	}
-	return s.SaveSnapshot(ctx, source)
+	return nil
+}
+
+// waitForBlock precedes a commit. A snapshot ahead of the stored blocks would let a restart skip those blocks, on
+// every producer at once.
+func (s *Files) waitForBlock(ctx context.Context, number uint64) error {
+	return s.Progress.WaitUntil(ctx, func() bool { return s.Height.Load() >= number })
 }
 
 // SaveSnapshot stores the live state.
-func (s *Files) SaveSnapshot(ctx context.Context, source archiveapi.SnapshotSource) error {
+func (s *Files) SaveSnapshot(ctx context.Context, source archiveapi.SnapshotSource) (err error) {
+	defer func() { s.pruneDeltasAfterSave(err) }()
 	start, cost := time.Now(), s.replayCost.Load()
 	file, err := s.options.Disk.CreateUncachedPendingFile(s.snapshots.directory, diskio.ChunkBytes)
 	if err != nil {
 		return err
 	}
 	defer file.Discard()
-	seal, err := source.WriteSnapshot(diskio.LimitWriter(ctx, file, diskio.NewByteLimiter(snapshotBytesPerSecond)))
+	seal, err := source.WriteSnapshot(diskio.LimitWriter(ctx, file, s.writeLimiter))
 	if err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
 	if seal.Block == 0 {
 		return nil
 	}
-	// A snapshot ahead of the stored blocks would let a restart skip those blocks, on every producer at once.
-	if err := s.Progress.WaitUntil(ctx, func() bool { return s.Height.Load() >= seal.Block }); err != nil {
+	if err := s.waitForBlock(ctx, seal.Block); err != nil {
 		return err
 	}
 	if err := s.snapshots.commit(file, seal.Block); err != nil {

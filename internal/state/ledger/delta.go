@@ -35,6 +35,7 @@ const (
 	deltaSectionCount = 5
 	// loadedUndo is the newestUndo of a loaded account or record: the position before version 0.
 	loadedUndo = math.MaxUint32
+	wordBytes  = 8
 	// scanLength bounds the accounts of one read of a scan.
 	scanLength = 4096
 	// minLoggedDeletionCount is the capacity of the deletionLog of an empty table.
@@ -210,7 +211,7 @@ func appendCompactAccount(buffer []byte, skippedCount uint32, account *Account) 
 	byteCount := account.Balance.ByteLen()
 	buffer = append(buffer, byte(byteCount))
 	end := len(buffer) + byteCount
-	for _, word := range account.Balance[:(byteCount+7)/8] {
+	for _, word := range account.Balance[:(byteCount+wordBytes-1)/wordBytes] {
 		buffer = binary.LittleEndian.AppendUint64(buffer, word)
 	}
 	return buffer[:end]

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
@@ -122,8 +124,10 @@ func (d *deltaLoader) loadChangedAccounts() error {
 
 // changeDecoder has the buffers for one frame of changed accounts.
 type changeDecoder struct {
-	payload, addresses []byte
-	changes            [prefetchCount]indexedRecord
+	payload   []byte
+	records   [prefetchCount]*accountRecord
+	values    [prefetchCount]Account
+	addresses [prefetchCount * common.AddressLength]byte
 }
 
 // applyFrame decodes a group of accounts before it touches them, so that their cache misses overlap.
@@ -131,36 +135,44 @@ func (c *changeDecoder) applyFrame(table *accountTable) (supplyChange uint256.In
 	if len(c.payload) <= crc32.Size {
 		return supplyChange, fmt.Errorf("%w: a frame of %d bytes has no account", ErrCorruptSnapshot, len(c.payload))
 	}
-	remaining := c.payload[:len(c.payload)-crc32.Size]
-	expectedChecksum := binary.LittleEndian.Uint32(c.payload[len(remaining):])
-	c.addresses = c.addresses[:0]
-	for nextIndex := uint64(0); len(remaining) > 0; {
-		changes := c.changes[:0]
-		for len(remaining) > 0 && len(changes) < cap(changes) {
-			changes = changes[:len(changes)+1]
-			change := &changes[len(changes)-1]
-			skippedCount, byteCount := decodeCompactAccount(remaining, &change.Account)
+	length := len(c.payload) - crc32.Size
+	expectedChecksum := binary.LittleEndian.Uint32(c.payload[length:])
+	c.payload = slices.Grow(c.payload, wordBytes)
+	var checksum uint32
+	for remaining, nextIndex := c.payload[:length], uint64(0); len(remaining) > 0; {
+		count := 0
+		for ; len(remaining) > 0 && count < prefetchCount; count++ {
+			skippedCount, byteCount := decodeCompactAccount(remaining, &c.values[count])
 			if byteCount == 0 || skippedCount >= uint64(table.count)-nextIndex {
 				return supplyChange, fmt.Errorf("%w: the change after index %d is malformed, or beyond %d accounts",
 					ErrCorruptSnapshot, nextIndex, table.count)
 			}
-			change.index = uint32(nextIndex + skippedCount)
-			nextIndex, remaining = uint64(change.index)+1, remaining[byteCount:]
+			c.records[count] = table.getRecord(uint32(nextIndex + skippedCount))
+			nextIndex += skippedCount + 1
+			remaining = remaining[byteCount:]
 		}
-		for offset := range changes {
-			changes[offset].address = table.getRecord(changes[offset].index).address
+		prefetchRecords(c.records[:count])
+		for offset, record := range c.records[:count] {
+			*(*common.Address)(c.addresses[offset*common.AddressLength:]) = record.address
+			replaceAccount(record, &c.values[offset], &supplyChange)
 		}
-		for offset := range changes {
-			change := &changes[offset]
-			c.addresses = append(c.addresses, change.address[:]...)
-			replaceAccount(table.getRecord(change.index), &change.Account, &supplyChange)
-		}
+		checksum = crc32.Update(checksum, checksumTable, c.addresses[:count*common.AddressLength])
 	}
-	if checksum := crc32.Checksum(c.addresses, checksumTable); checksum != expectedChecksum {
+	if checksum != expectedChecksum {
 		return supplyChange, fmt.Errorf("%w: the addresses of a frame have the checksum %08x, expected %08x",
 			ErrInapplicableDelta, checksum, expectedChecksum)
 	}
 	return supplyChange, nil
+}
+
+// prefetchRecords is described at prefetchCount.
+//
+//go:noinline
+func prefetchRecords(records []*accountRecord) (sum uint32) {
+	for _, record := range records {
+		sum += record.newestUndo
+	}
+	return sum
 }
 
 func replaceAccount(record *accountRecord, value *Account, supplyChange *uint256.Int) {
@@ -170,7 +182,8 @@ func replaceAccount(record *accountRecord, value *Account, supplyChange *uint256
 	record.newestUndo = loadedUndo
 }
 
-// decodeCompactAccount reverses appendCompactAccount. byteCount is 0 if encoded is malformed.
+// decodeCompactAccount reverses appendCompactAccount. byteCount is 0 if encoded is malformed. It reads whole
+// words, so the capacity of encoded must exceed its length by wordBytes.
 func decodeCompactAccount(encoded []byte, account *Account) (skippedCount uint64, byteCount int) {
 	skippedCount, nonceOffset := binary.Uvarint(encoded)
 	if nonceOffset <= 0 {
@@ -181,15 +194,14 @@ func decodeCompactAccount(encoded []byte, account *Account) (skippedCount uint64
 	if nonceBytes <= 0 || start > len(encoded) {
 		return 0, 0
 	}
-	var balance [32]byte
 	end := start + int(encoded[start-1])
-	if end > min(len(encoded), start+len(balance)) {
+	if end > min(len(encoded), start+len(account.Balance)*wordBytes) {
 		return 0, 0
 	}
-	copy(balance[:], encoded[start:end])
-	account.Nonce = nonce
-	for index := range account.Balance {
-		account.Balance[index] = binary.LittleEndian.Uint64(balance[8*index:])
+	*account = Account{Nonce: nonce}
+	for offset := start; offset < end; offset += wordBytes {
+		mask := uint64(math.MaxUint64) >> (8 * max(0, offset+wordBytes-end))
+		account.Balance[(offset-start)/wordBytes] = binary.LittleEndian.Uint64(encoded[offset:offset+wordBytes]) & mask
 	}
 	return skippedCount, end
 }

@@ -376,3 +376,14 @@ func FuzzApplyDelta(f *testing.F) {
 		}
 	})
 }
+
+func TestCompactAccountKeepsEveryBalanceLength(t *testing.T) {
+	for bitCount := range uint(257) {
+		expected := Account{Nonce: 1<<(bitCount%64) - 1}
+		expected.Balance.Rsh(new(uint256.Int).SetAllOne(), bitCount)
+		encoded := appendCompactAccount(nil, uint32(bitCount), &expected)
+		var actual Account
+		skippedCount, byteCount := decodeCompactAccount(append(encoded, "trailing"...), &actual)
+		require.Equal(t, []any{uint64(bitCount), len(encoded), expected}, []any{skippedCount, byteCount, actual})
+	}
+}

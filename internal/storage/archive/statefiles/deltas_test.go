@@ -148,6 +148,16 @@ func TestDamagedDeltaCostsOnlyAReplay(t *testing.T) {
 	}
 }
 
+func TestDeltaDoesNotHideASnapshotOfAnotherChain(t *testing.T) {
+	t.Parallel()
+	node := startDeltaNode(t, archivetest.NewChain(t, 30), t.TempDir(), 1).saveDeltas(5, 15)
+	restarted := node.restart(1, func(directory string) {
+		path := filepath.Join(directory, fmt.Sprintf(datadir.SnapshotNameFormat, 8))
+		require.NoError(t, os.WriteFile(path, archivetest.NewForkedChain(t, 30, 7).EncodeSnapshot(t, 8), diskio.FileMode))
+	})
+	require.Zero(t, restarted.GetSnapshotHeight())
+}
+
 func TestDeltaIsNotUsedBeyondAMissingBlock(t *testing.T) {
 	t.Parallel()
 	node := startDeltaNode(t, archivetest.NewChain(t, 30), t.TempDir(), 1).saveDeltas(5).advance(7).advance(8)

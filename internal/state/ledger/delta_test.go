@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"flag"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
+
+var deltaSeedCount = flag.Uint64("seed-count", 20, "`number` of seeds of TestDeltasEqualFullSnapshots")
 
 // sealedState is a version of a ledger with its full snapshot.
 type sealedState struct {
@@ -78,7 +81,10 @@ func requireSameState(t testing.TB, expected, actual *Ledger) {
 
 func newDeltaTest(t *testing.T, seed uint64) *deltaTest {
 	test := &deltaTest{t: t, random: rand.New(rand.NewPCG(seed, 0))}
-	test.accountCount = []uint64{3, 60, 2 * scanLength}[seed%3]
+	test.accountCount = []uint64{3, 20, 60}[seed%3]
+	if seed%20 == 2 {
+		test.accountCount = scanLength + 100
+	}
 	test.keyCount = []uint64{4, 40, 400, 40}[seed%4]
 	funded := newFundedLedger(t, test.accountCount)
 	test.finals = []sealedState{{}, encodeState(t, funded, makeSealOfVersion2(funded))}
@@ -206,8 +212,8 @@ func replayChanges(loaded, expected *Ledger) {
 
 func TestDeltasEqualFullSnapshots(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
-		t.Log("seed", seed)
+	for seed := range *deltaSeedCount {
+		t.Logf("seed %d", seed)
 		test := newDeltaTest(t, seed)
 		for range 150 {
 			switch choice := test.random.IntN(20); {

@@ -62,7 +62,9 @@ func makeWalletAddress(index uint64) (address common.Address) {
 	return address
 }
 
-func (p *peakLoad) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
+// WriteSnapshot keeps the pace of a stored snapshot, but spares the disk its bytes.
+func (p *peakLoad) WriteSnapshot(io.Writer) (*chain.Entry, error) {
+	writer := diskio.LimitWriter(p.b.Context(), io.Discard, p.files.writeLimiter)
 	return p.reader.WriteSnapshot(diskio.WriterFunc(func(data []byte) (int, error) {
 		if p.snapshotBytes.Add(int64(len(data))) >= p.files.genesisBytes {
 			return 0, context.Canceled

@@ -71,7 +71,8 @@ With 20 million wallets and a heap that was touched beforehand, a snapshot raise
 Twelve mutations each make a test fail, such as ignoring `revertedEnd`, not noting a replayed change, and skipping the comparison with the stored seal.
 The first version of its restart replayed only the net change of several blocks. That lost a record that was created and deleted in between, which a snapshot within the span has. The test was wrong, as a real replay goes block by block.
 
-Process tests use ledgers that are too small for a delta. They were run with `defaultMinDeltaCost` set to 700 and `minStoredAccountCount` to 1.
+Process tests use ledgers that are too small for a delta. With `defaultMinDeltaCost` set to 700 and `minStoredAccountCount` to 1, both durability tests, the payment types and five tests of backups and recovery passed.
+In them, 73 starts applied deltas, 15 of them on gateways, and no delta failed to apply. The data directories of the releases were not run with deltas.
 
 ## What remains
 

@@ -5,6 +5,9 @@ import "sync"
 // chunkLength is small so that a small ledger is cheap to create and to clone.
 const chunkLength = 64
 
+// maxRecycledChunkCount bounds the time of recycleChunks. The end of a large snapshot frees 20 times as many chunks.
+const maxRecycledChunkCount = 1 << 15
+
 // chunkList is a sequence that grows at the end and shrinks at both ends without moving an element.
 // It holds the positions from start up to, and excluding, end. The zero value is empty.
 type chunkList[T any] struct {
@@ -72,7 +75,7 @@ func (c *chunkList[T]) recycleChunks(dropped []*[chunkLength]T) {
 	if c.dropped == nil {
 		c.dropped = new(sync.Pool)
 	}
-	for _, chunk := range dropped {
+	for _, chunk := range dropped[:min(len(dropped), maxRecycledChunkCount)] {
 		c.dropped.Put(chunk)
 	}
 	clear(dropped)

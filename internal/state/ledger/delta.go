@@ -113,7 +113,8 @@ func (r *Reader) WriteDelta(writer io.Writer, snapshot *Snapshot, previous *Delt
 		return nil, fmt.Errorf("write delta: version %d precedes its base %d", snapshot.at, previous.endVersion)
 	}
 	encoder := deltaWriter{
-		reader: r, snapshot: snapshot, since: previous.endVersion, frames: frameWriter{writer: writer},
+		reader: r, snapshot: snapshot, since: previous.endVersion,
+		frames: frameWriter{writer: r.newChunkSupplier(writer, snapshot)},
 		header: deltaHeader{
 			Base:            previous.end,
 			ReplacesRecords: snapshot.deletions.droppedVersion > previous.endVersion,

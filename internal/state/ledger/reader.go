@@ -33,13 +33,15 @@ type Reader struct {
 	tables atomic.Pointer[sharedTables]
 	// activeCount is the number of reads in progress.
 	activeCount atomic.Int32
+	// suppliedEnd is the journal position up to which the instances of chunkSupplier have supplied chunks.
+	suppliedEnd atomic.Uint64
 }
 
 // sharedTables locates the memory of a ledger. It is immutable.
 type sharedTables struct {
 	// accounts and records have only pages and index. They hold all of the checkpoints so far.
 	accounts, records accountTable
-	// journal has only chunks and start. Its end is journalEnd, which all tables between two reverts share.
+	// journal has no end of its own. That is journalEnd, which all tables between two reverts share.
 	journal    chunkList[undoRecord]
 	journalEnd *atomic.Uint64
 	// revertedEnd is that of the ledger.
@@ -77,7 +79,7 @@ func (l *Ledger) describeTables(journalEnd *atomic.Uint64) *sharedTables {
 	return &sharedTables{
 		accounts:    accountTable{pages: l.accounts.pages, index: l.accounts.index},
 		records:     accountTable{pages: l.records.table.pages, index: l.records.table.index},
-		journal:     chunkList[undoRecord]{chunks: l.journal.chunks, start: l.journal.start},
+		journal:     chunkList[undoRecord]{chunks: l.journal.chunks, start: l.journal.start, dropped: l.journal.dropped},
 		journalEnd:  journalEnd,
 		revertedEnd: l.revertedEnd,
 	}

@@ -127,7 +127,7 @@ func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version) 
 // the ledger's writer must not revert below the
 // snapshot's version. If it releases that version, the result is ErrVersionUnavailable.
 func (r *Reader) WriteSnapshot(writer io.Writer, snapshot *Snapshot) error {
-	frames := &frameWriter{writer: writer}
+	frames := &frameWriter{writer: r.newChunkSupplier(writer, snapshot)}
 	err := snapshot.writeHeader(frames)
 	if err == nil {
 		err = r.writeAccounts(frames, snapshot, 0)

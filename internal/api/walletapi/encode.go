@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/fasthex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
@@ -53,7 +54,7 @@ func appendBigQuantity(buffer []byte, prefix string, value *big.Int) []byte {
 
 func appendData(buffer []byte, prefix string, data []byte) []byte {
 	buffer = append(append(buffer, prefix...), `"0x`...)
-	return append(hex.AppendEncode(buffer, data), '"')
+	return append(fasthex.Append(buffer, data), '"')
 }
 
 // appendSeparator appends a comma unless buffer ends with the start of an array.

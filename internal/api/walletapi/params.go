@@ -1,15 +1,16 @@
 package walletapi
 
 import (
-	"encoding/hex"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/base/fasthex"
 )
 
 func newParamError(name, expected string) error {
@@ -26,18 +27,22 @@ func cutHexPrefix(value gjson.Result) (string, bool) {
 
 func parseData(name string, value gjson.Result) ([]byte, error) {
 	digits, hasPrefix := cutHexPrefix(value)
-	data, err := hex.DecodeString(digits)
-	if !hasPrefix || err != nil {
+	data := make([]byte, len(digits)/2)
+	if !hasPrefix || !decodeDigits(data, digits) {
 		return nil, newParamError(name, "a hex string with the prefix 0x and an even number of digits")
 	}
 	return data, nil
 }
 
+// decodeDigits is fasthex.Decode without a copy of digits.
+func decodeDigits(data []byte, digits string) bool {
+	return fasthex.Decode(data, unsafe.Slice(unsafe.StringData(digits), len(digits)))
+}
+
 func parseFixedData(name string, value gjson.Result, target []byte) error {
-	if digits, hasPrefix := cutHexPrefix(value); hasPrefix && len(digits) == 2*len(target) {
-		if _, err := hex.Decode(target, []byte(digits)); err == nil {
-			return nil
-		}
+	digits, hasPrefix := cutHexPrefix(value)
+	if hasPrefix && decodeDigits(target, digits) {
+		return nil
 	}
 	return newParamError(name, "a hex string of "+strconv.Itoa(len(target))+" bytes with the prefix 0x")
 }

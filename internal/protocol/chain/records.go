@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
@@ -226,6 +227,18 @@ func (t *RecordTable) GetParties(row int) (sender, receiver *common.Address) {
 	return (*common.Address)(record), (*common.Address)(record[location.receiverOffset:])
 }
 
+// GetBareTransfer sets value and returns the nonce, if the payment of a row is a bare transfer.
+func (t *RecordTable) GetBareTransfer(row int, value *uint256.Int) (nonce uint64, isBare bool) {
+	location := &t.rows[row]
+	digits := t.encoded[location.offset:][location.valueEnd-location.valueBytes : location.valueEnd]
+	if len(digits) > 8 {
+		value.SetBytes(digits)
+	} else {
+		value.SetUint64(decodeSaturated(digits))
+	}
+	return location.nonce, location.receiverOffset != 0
+}
+
 // GetEffects is Payment.GetEffects for a row.
 func (t *RecordTable) GetEffects(row int, buffer *effects.Effects) *effects.Effects {
 	location := &t.rows[row]
@@ -237,7 +250,7 @@ func (t *RecordTable) GetEffects(row int, buffer *effects.Effects) *effects.Effe
 	record := t.encoded[location.offset:]
 	transfer := buffer.SetPlainTransfer((*common.Address)(record), location.nonce, params.TxGas)
 	transfer.To = common.Address(record[location.receiverOffset:])
-	transfer.Value.SetBytes(record[location.valueEnd-location.valueBytes : location.valueEnd])
+	t.GetBareTransfer(row, &transfer.Value)
 	return buffer
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
@@ -23,6 +25,7 @@ func (l *Ledger) applyBatch(batch *chain.Entry) (Version, error) {
 	}
 	records := batch.Records()
 	effectRows := records.ListEffectRows()
+	bareFee := l.block.ComputeFee(params.TxGas)
 	var hints [PrefetchPaymentCount]accountHints
 	for first := 0; first < records.Len(); first += len(hints) {
 		count := min(len(hints), records.Len()-first)
@@ -37,7 +40,7 @@ func (l *Ledger) applyBatch(batch *chain.Entry) (Version, error) {
 		for offset, hint := range hints[:count] {
 			if decoded != nil {
 				err = l.applyEffects(&decoded[offset], hint)
-			} else {
+			} else if !l.tryApplyBareTransfer(records, first+offset, hint, &bareFee) {
 				err = l.applyEffects(records.GetEffects(first+offset, &l.effectsBuffer), hint)
 			}
 			if err != nil {

@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"bytes"
+	"strconv"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -25,6 +28,35 @@ func parseSlot(value *fastjson.Value) (chain.Slot, bool) {
 	block, hasBlock := pipeline.GetQuantity(value.Get("blockNumber"))
 	index, hasIndex := pipeline.GetQuantity(value.Get("transactionIndex"))
 	return chain.Slot{Block: block, Index: uint32(index)}, hasBlock && hasIndex
+}
+
+// scanReceiptStart is classifySyncAnswer for a result that starts as a node writes a preconfirmed or final receipt.
+func scanReceiptStart(result []byte) (outcome checker.Outcome, slot chain.Slot, isReceipt bool) {
+	const hashMember, hashDigitCount = `{"transactionHash":"0x`, 2 * common.HashLength
+	rest, hasHash := bytes.CutPrefix(result, []byte(hashMember))
+	if !hasHash || len(rest) < hashDigitCount {
+		return outcome, slot, false
+	}
+	outcome = checker.OutcomePreconfirmed
+	rest, isKnown := bytes.CutPrefix(rest[hashDigitCount:], []byte(`","confirmation":"preconfirmed`))
+	if !isKnown {
+		outcome = checker.OutcomeFinal
+		rest, isKnown = bytes.CutPrefix(rest, []byte(`","confirmation":"final`))
+	}
+	block, rest, hasBlock := cutQuantity(rest, `","blockNumber":"0x`)
+	index, _, hasIndex := cutQuantity(rest, `","transactionIndex":"0x`)
+	return outcome, chain.Slot{Block: block, Index: uint32(index)}, isKnown && hasBlock && hasIndex
+}
+
+// cutQuantity reads the hexadecimal digits between prefix and the next quote, with which rest begins.
+func cutQuantity(text []byte, prefix string) (quantity uint64, rest []byte, isValid bool) {
+	rest, hasPrefix := bytes.CutPrefix(text, []byte(prefix))
+	length := bytes.IndexByte(rest, '"')
+	if !hasPrefix || length < 0 {
+		return 0, nil, false
+	}
+	quantity, err := strconv.ParseUint(string(rest[:length]), 16, 64)
+	return quantity, rest[length:], err == nil
 }
 
 // classifySyncAnswer interprets a response to eth_sendRawTransactionSync.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/base/fasthex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -97,11 +97,10 @@ func (f *blockFetcher) fetchBlock(ctx context.Context, url, method string, ident
 func decodeHash(hash *common.Hash, value *fastjson.Value) error {
 	text := value.GetStringBytes()
 	digits, hasPrefix := bytes.CutPrefix(text, []byte("0x"))
-	if !hasPrefix || len(digits) != hex.EncodedLen(len(hash)) {
+	if !hasPrefix || !fasthex.Decode(hash[:], digits) {
 		return fmt.Errorf("%q is not a hash", text)
 	}
-	_, err := hex.Decode(hash[:], digits)
-	return err
+	return nil
 }
 
 // fetchFirstBlock records the newest final block, which the run's chain extends.

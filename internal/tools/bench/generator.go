@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
 	"iter"
 	"math"
@@ -14,6 +13,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/valyala/fastjson"
 
+	"github.com/zamora-pay/zanzibar/internal/base/fasthex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -26,6 +26,8 @@ const (
 	backlogInterval = 5 * time.Millisecond
 	// answerGroupLength bounds the answers that share one acquisition of the lock.
 	answerGroupLength = 64
+	// One receipt in parsedReceiptPeriod is parsed whole, which checks its syntax.
+	parsedReceiptPeriod = 32
 )
 
 // generator sends the payments of a plan on schedule, resends those that fail, and records the answers.
@@ -192,21 +194,37 @@ func (g *generator) RecordSends(indexes []uint32) {
 
 // AppendCall implements pipeline.Handler.
 func (g *generator) AppendCall(buffer []byte, index uint32) []byte {
-	buffer = hex.AppendEncode(append(buffer, g.callPrefix...), g.plan.getSigned(index))
+	buffer = fasthex.Append(append(buffer, g.callPrefix...), g.plan.getSigned(index))
 	return append(buffer, g.callSuffix...)
 }
 
 // HandleResponses implements pipeline.Handler.
-func (g *generator) HandleResponses(responses iter.Seq2[uint32, *fastjson.Value]) {
+func (g *generator) HandleResponses(responses iter.Seq2[uint32, pipeline.Response]) {
 	answers := make([]answer, 0, answerGroupLength)
 	for index, response := range responses {
-		answers = append(answers, g.parseAnswer(index, response))
+		answers = append(answers, g.readAnswer(index, response))
 		if len(answers) == answerGroupLength {
 			g.recordAnswers(answers...)
 			answers = answers[:0]
 		}
 	}
 	g.recordAnswers(answers...)
+}
+
+// readAnswer is parseAnswer, but reads only the start of most receipts.
+func (g *generator) readAnswer(index uint32, response pipeline.Response) answer {
+	if !g.isPlain && index%parsedReceiptPeriod != 0 {
+		outcome, slot, isReceipt := scanReceiptStart(response.RawResult)
+		if isReceipt {
+			return answer{index: index, outcome: outcome, slot: slot}
+		}
+	}
+	parsed := response.Parse()
+	if parsed == nil {
+		g.firstInvalidAnswer.CompareAndSwap(nil, new("malformed JSON: "+string(response.RawResult)))
+		return answer{index: index, outcome: checker.OutcomeInvalid}
+	}
+	return g.parseAnswer(index, parsed)
 }
 
 // parseAnswer interprets the response to the payment with that index. A nil response is no answer.

@@ -140,13 +140,14 @@ func (g *readGenerator) AppendCall(buffer []byte, index uint32) []byte {
 func (g *readGenerator) RecordSends([]uint32) {}
 
 // HandleResponses implements pipeline.Handler.
-func (g *readGenerator) HandleResponses(responses iter.Seq2[uint32, *fastjson.Value]) {
-	for index, response := range responses {
+func (g *readGenerator) HandleResponses(responses iter.Seq2[uint32, pipeline.Response]) {
+	for index, received := range responses {
+		response := received.Parse()
 		read := &g.reads[index]
 		read.Latency = checker.ToMicroseconds(g.getTime() - read.ScheduledAt)
 		if result := response.Get("result"); result != nil {
 			recordReadResult(read, result)
-		} else if g.firstError.Load() == nil {
+		} else if response != nil && g.firstError.Load() == nil {
 			g.firstError.Store(new(response.String()))
 		}
 	}

@@ -93,8 +93,8 @@ func (c *httpConnection) post(ids []uint32) {
 		}
 		return index >= 0
 	}
-	c.Handler.HandleResponses(func(yield func(uint32, *fastjson.Value) bool) {
-		yieldResponses(ParseJSON(parser, response.Body()), claimCall, yield)
+	c.Handler.HandleResponses(func(yield func(uint32, Response) bool) {
+		yieldResponses(parser, response.Body(), claimCall, yield)
 	})
 	c.failCalls(ids, true)
 }

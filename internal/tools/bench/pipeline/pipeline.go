@@ -4,12 +4,9 @@ package pipeline
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/valyala/fastjson"
 )
 
 // Handler encodes calls and receives their results. Each call that is passed to Send ends in exactly
@@ -20,7 +17,7 @@ type Handler interface {
 	// AppendCall appends the members "method" and "params" of a call.
 	AppendCall(buffer []byte, id uint32) []byte
 	// HandleResponses must iterate once over all responses of one read. Each is valid only during its iteration.
-	HandleResponses(responses iter.Seq2[uint32, *fastjson.Value])
+	HandleResponses(responses iter.Seq2[uint32, Response])
 	// HandleFailure reports a call with no response. If mayBeSent is false, the server never got it.
 	HandleFailure(id uint32, mayBeSent bool)
 }
@@ -63,24 +60,6 @@ func (o *Options) appendMessage(buffer []byte, ids []uint32) []byte {
 		buffer = append(buffer, ']')
 	}
 	return buffer
-}
-
-// yieldResponses yields each response in message, which may be nil, if claim returns true for its id.
-func yieldResponses(message *fastjson.Value, claim func(id uint32) bool, yield func(uint32, *fastjson.Value) bool) {
-	responses := message.GetArray()
-	if responses == nil {
-		responses = []*fastjson.Value{message}
-	}
-	for _, response := range responses {
-		member := response.Get("id")
-		if member == nil {
-			continue
-		}
-		id, err := member.Uint64()
-		if err == nil && id <= math.MaxUint32 && claim(uint32(id)) {
-			yield(uint32(id), response)
-		}
-	}
 }
 
 func (o *Options) failCalls(ids []uint32, mayBeSent bool) {

@@ -22,8 +22,8 @@ type webSocketConnection struct {
 		sync.Mutex
 		isConnected bool
 		queue       []uint32
-		// queuedAt holds every call without a result, with its time since created.
-		queuedAt map[uint32]time.Duration
+		// pending holds every call without a result, with its time since created.
+		pending pendingCalls
 	}
 }
 
@@ -32,7 +32,6 @@ type webSocketConnection struct {
 func NewWebSocket(options Options) Connection {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &webSocketConnection{Options: options, cancel: cancel, wake: make(chan struct{}, 1), created: time.Now()}
-	c.mu.queuedAt = map[uint32]time.Duration{}
 	socket := c.connect(ctx)
 	c.workers.Go(func() {
 		for ; ctx.Err() == nil || socket != nil; socket = c.connect(ctx) {
@@ -65,7 +64,7 @@ func (c *webSocketConnection) Send(ids []uint32) {
 	}
 	now := time.Since(c.created)
 	for _, id := range ids {
-		c.mu.queuedAt[id] = now
+		c.mu.pending.add(id, now)
 	}
 	c.mu.queue = append(c.mu.queue, ids...)
 	c.mu.Unlock()
@@ -106,16 +105,16 @@ func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
 // readResponses returns when socket has failed.
 func (c *webSocketConnection) readResponses(socket *Socket) {
 	var parser fastjson.Parser
-	var yieldResponse func(uint32, *fastjson.Value) bool
+	var yieldResponse func(uint32, Response) bool
 	_ = socket.ReadMessages(Receiver{
 		AroundRead: func(_ int, handleMessages func()) {
-			c.Handler.HandleResponses(func(yield func(uint32, *fastjson.Value) bool) {
+			c.Handler.HandleResponses(func(yield func(uint32, Response) bool) {
 				yieldResponse = yield
 				handleMessages()
 			})
 		},
 		HandleMessage: func(message []byte, _ bool) error {
-			yieldResponses(ParseJSON(&parser, message), c.claimCall, yieldResponse)
+			yieldResponses(&parser, message, c.claimCall, yieldResponse)
 			return nil
 		},
 	})
@@ -151,21 +150,12 @@ func (c *webSocketConnection) writeCalls(ctx context.Context, socket *Socket) {
 func (c *webSocketConnection) claimCall(id uint32) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, isPending := c.mu.queuedAt[id]
-	delete(c.mu.queuedAt, id)
-	return isPending
+	return c.mu.pending.remove(id)
 }
 
 func (c *webSocketConnection) failCallsOlderThan(age time.Duration) {
-	var expired []uint32
 	c.mu.Lock()
-	cutoff := time.Since(c.created) - age
-	for id, queuedAt := range c.mu.queuedAt {
-		if queuedAt <= cutoff {
-			expired = append(expired, id)
-			delete(c.mu.queuedAt, id)
-		}
-	}
+	expired := c.mu.pending.removeUntil(time.Since(c.created) - age)
 	c.mu.Unlock()
 	c.failCalls(expired, true)
 }

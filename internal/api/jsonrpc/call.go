@@ -54,6 +54,9 @@ func (c *Call) IsProvisional() bool { return c.exchange.session.path == pathProv
 // IsOnWebSocket reports whether the call arrived on a WebSocket.
 func (c *Call) IsOnWebSocket() bool { return c.exchange.session.conn != nil }
 
+// GetWebSocket returns the connection of the call, or nil over HTTP.
+func (c *Call) GetWebSocket() *Conn { return c.exchange.session.conn }
+
 // ListsTransactions reports whether the caller gets blocks with their transactions.
 func (c *Call) ListsTransactions() bool {
 	return c.exchange.session.path != pathWallet && c.exchange.grant.IsOperator()

@@ -34,12 +34,39 @@ func (c *Conn) Flush() {
 		c.mu.Unlock()
 		return
 	}
-	if c.tcp == nil {
-		c.startWriterLocked()
+	c.mu.isWriting = true
+	c.writeAndUnlock()
+}
+
+// HoldWrites takes the right to write until ReleaseWrites, unless another goroutine has it.
+func (c *Conn) HoldWrites() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mu.isWriting || c.mu.isClosed {
+		return false
+	}
+	c.mu.isWriting = true
+	return true
+}
+
+// ReleaseWrites is Flush after HoldWrites has returned true.
+func (c *Conn) ReleaseWrites() {
+	c.mu.Lock()
+	if len(c.mu.queue) == 0 {
+		c.mu.isWriting = false
 		c.mu.Unlock()
 		return
 	}
-	c.mu.isWriting = true
+	c.writeAndUnlock()
+}
+
+// writeAndUnlock has the right to write, and passes it to the writer goroutine for whatever may have to wait.
+func (c *Conn) writeAndUnlock() {
+	if c.tcp == nil || c.mu.isClosed || c.QueuedBytes() > maxInlineWriteBytes {
+		c.mu.Unlock()
+		go c.runWriter()
+		return
+	}
 	c.takeQueueLocked()
 	c.mu.Unlock()
 	isWritten, err := c.tryWrite()

@@ -51,6 +51,9 @@ func (a *api) submitPayments(calls []*jsonrpc.Call) {
 			continue
 		}
 		send.submission.Done = send.finish
+		if conn := call.GetWebSocket(); conn != nil {
+			send.submission.Writer = conn
+		}
 		submissions = append(submissions, &send.submission)
 	}
 	if len(submissions) > 0 {

@@ -121,6 +121,16 @@ type Submission struct {
 	// loop. It must neither block nor call the Backend, nor keep the record's Payment. The error is an
 	// *InvalidPaymentError, or wraps ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.
 	Done func(PaymentRecord, error)
+	// Writer is the connection on which Done queues the answer, or nil.
+	Writer AnswerWriter
+}
+
+// AnswerWriter lets the caller of several Submission.Done send their answers in one write, and without a wake-up.
+type AnswerWriter interface {
+	// HoldWrites defers the writes until ReleaseWrites, which must follow promptly if and only if it returns true.
+	HoldWrites() bool
+	// ReleaseWrites writes what is queued. It never waits for the client.
+	ReleaseWrites()
 }
 
 // Consistency says how current a view must be.

@@ -14,6 +14,9 @@ import (
 const (
 	// filterSamplePeriod is the number of payments per sampled signature while no unfunded sender has appeared.
 	filterSamplePeriod = 128
+	// samplesPerSecond and sampleBurst bound those samples. Without that, they took a twentieth of a busy gateway's time.
+	samplesPerSecond = 40
+	sampleBurst      = 40
 	// filterRunLength is the number of payments that are all checked after each unfunded sender.
 	filterRunLength = 256
 	// unfundedPerSecond and unfundedBurst are the payments of unfunded senders that a node still forwards,
@@ -26,21 +29,26 @@ const (
 // to a random address, and only the recovery, which is the cost to be spared, reveals that. So the filter
 // samples, and checks every payment on the client's own goroutine only while it keeps finding such senders.
 type senderFilter struct {
-	chainID    uint64
-	isUnfunded func(common.Address) bool
-	limiter    *rate.Limiter
+	chainID       uint64
+	isUnfunded    func(common.Address) bool
+	limiter       *rate.Limiter
+	sampleLimiter *rate.Limiter
 	// count numbers the payments. Those up to checkUntil are all checked.
 	count, checkUntil atomic.Uint64
 }
 
 func newSenderFilter(chainID uint64, isUnfunded func(common.Address) bool) *senderFilter {
-	return &senderFilter{chainID: chainID, isUnfunded: isUnfunded, limiter: rate.NewLimiter(unfundedPerSecond, unfundedBurst)}
+	return &senderFilter{
+		chainID: chainID, isUnfunded: isUnfunded, limiter: rate.NewLimiter(unfundedPerSecond, unfundedBurst),
+		sampleLimiter: rate.NewLimiter(samplesPerSecond, sampleBurst),
+	}
 }
 
 // check returns the error of a payment that must not be forwarded, or nil.
 func (s *senderFilter) check(payment *chain.Payment) error {
 	number := s.count.Add(1)
-	if number > s.checkUntil.Load() && number%filterSamplePeriod != 0 {
+	isChecked := number <= s.checkUntil.Load() || number%filterSamplePeriod == 0 && s.sampleLimiter.Allow()
+	if !isChecked {
 		return nil
 	}
 	err := payment.RecoverSender(s.chainID)

@@ -22,3 +22,18 @@ func TestFilterGivesNoVerdictOnAnUnfundedSender(t *testing.T) {
 	}
 	require.ErrorIs(t, filter.check(payment), chainview.ErrUnavailable)
 }
+
+func TestFilterBoundsItsSamplesButNotTheChecksAfterAFinding(t *testing.T) {
+	const burst = 3
+	network, checkCount := chainfixture.NewNetwork(1), 0
+	filter := newSenderFilter(network.Genesis.ChainID, func(common.Address) bool {
+		checkCount++
+		return checkCount == burst
+	})
+	filter.sampleLimiter = rate.NewLimiter(0, burst)
+	payment := network.SignPayment(0, 0, common.Address{1}, 1, nil)
+	for range 100 * filterSamplePeriod {
+		require.NoError(t, filter.check(payment))
+	}
+	require.Equal(t, burst+filterRunLength, checkCount)
+}

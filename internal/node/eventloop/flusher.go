@@ -31,6 +31,9 @@ func (f *OutboxFlusher) FlushOutbox(outbox *transport.Outbox, startedAt, now mon
 	}
 }
 
+// IsBusy reports whether the loop is busy.
+func (f *OutboxFlusher) IsBusy() bool { return f.isBusy }
+
 func (f *OutboxFlusher) observeStep(startedAt, now monotime.Time) {
 	f.stepDuration += now - startedAt
 	if elapsed := now - f.windowStart; elapsed >= utilizationWindow {

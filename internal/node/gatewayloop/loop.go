@@ -68,6 +68,8 @@ type Loop struct {
 	nextSubmitAt atomic.Int64
 	// receivedBytes counts the messages since the last stepAfterReceive.
 	receivedBytes atomic.Int64
+	// isBusy is that of flusher.
+	isBusy atomic.Bool
 	// barrierAt and reportsAt are the newest times for which a reader needs a barrier, and the reports of all producers.
 	barrierAt, reportsAt atomic.Int64
 	// soloSince is the time of the last step after which the view was stale or had a quorum leader.
@@ -132,10 +134,11 @@ func (f *Loop) Receive(from wire.Address, message wire.Message) {
 	}
 }
 
-// StepAfterReceive arranges a step for the queued messages. A link's reader leaves a long step to the loop's own
-// goroutine, so that it decodes the next batch meanwhile. Doing both would limit a gateway to one core.
+// StepAfterReceive arranges a step for the queued messages. While the loop is busy, a link's reader leaves a long step
+// to the loop's own goroutine, and decodes the next batch meanwhile. Doing both would limit a gateway to one core.
+// Otherwise the step is cheapest on the core whose cache has the batch.
 func (f *Loop) StepAfterReceive() {
-	if f.receivedBytes.Swap(0) > maxInlineStepBytes {
+	if f.receivedBytes.Swap(0) > maxInlineStepBytes && f.isBusy.Load() {
 		f.Loop.Notify()
 	} else {
 		f.Loop.Poll()
@@ -193,6 +196,7 @@ func (f *Loop) step() monotime.Time {
 	f.reportNewerGeneration()
 	f.mutex.Unlock()
 	f.flusher.FlushOutbox(f.Outbox, now, f.Clock.Now())
+	f.isBusy.Store(f.flusher.IsBusy())
 
 	f.startCompletions(f.Machine.TakeCompletions())
 	f.ResubmittedCount.Store(f.Machine.GetResubmittedCount())

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,6 +14,12 @@ import (
 
 // This file encodes the receipts and logs of payments that have explicit effects.
 
+// Typical sizes of the encodings, for the capacity of buffers.
+const (
+	transferBytes = 224
+	logBytes      = 640
+)
+
 var bloomBuilders = sync.Pool{New: func() any { return new(chain.BloomBuilder) }}
 
 // appendVisibleReceipt is appendReceipt for a payment of any type.
@@ -21,7 +28,8 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 	if payment.Effects == nil {
 		return appendReceipt(buffer, record, baseFee)
 	}
-	target := selectTarget(payment, shown)
+	target, logCount := selectTarget(payment, shown), payment.Effects.CountLogs()
+	buffer = slices.Grow(buffer, receiptBytes+len(payment.Effects.Transfers)*transferBytes+logCount*logBytes)
 	buffer = appendData(buffer, `{"transactionHash":`, payment.Hash[:])
 	buffer = append(append(buffer, `,"confirmation":"`...), record.Status...)
 	buffer = appendSlot(append(buffer, `",`...), record.Slot)
@@ -36,6 +44,9 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 	buffer = append(buffer, `,"transfers":`...)
 	buffer = payment.Effects.AppendTransfersJSON(buffer, payment.Raw, shown.showsAddress)
 	buffer = append(buffer, `,"status":"0x1","contractAddress":null,"logs":[`...)
+	if logCount == 0 {
+		return append(append(append(buffer, `],"logsBloom":`...), emptyBloom...), '}')
+	}
 	builder := bloomBuilders.Get().(*chain.BloomBuilder)
 	defer bloomBuilders.Put(builder)
 	for logIndex, log := range iterateVisibleLogs(payment, shown) {
@@ -50,7 +61,7 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 // or for a caller who may not read that, the first transfer or log that the caller may read.
 func selectTarget(payment *chain.Payment, shown visibility) envelope.Call {
 	if shown.showsAll {
-		return decodeFirstCall(payment.Raw)
+		return payment.GetFirstCall()
 	}
 	for _, transfer := range payment.Transfers() {
 		if transfer.IsNative() && shown.showsTransfer(transfer.From, transfer.To) {
@@ -61,19 +72,6 @@ func selectTarget(payment *chain.Payment, shown visibility) envelope.Call {
 		return envelope.Call{To: log.Address}
 	}
 	return envelope.Call{To: payment.Sender}
-}
-
-// decodeFirstCall returns the zero value for a type that this version does not know.
-func decodeFirstCall(raw []byte) envelope.Call {
-	var decoded envelope.Envelope
-	if envelope.IsEnvelope(raw) && decoded.Decode(raw) == nil && len(decoded.Calls) > 0 {
-		return decoded.Calls[0]
-	}
-	var plain chain.Payment
-	if plain.Decode(raw) != nil {
-		return envelope.Call{}
-	}
-	return envelope.Call{To: plain.To, Value: plain.Value, Input: plain.GetMemo()}
 }
 
 func appendLog(buffer []byte, record *chainview.PaymentRecord, logIndex uint32, log effects.Log) []byte {

@@ -14,6 +14,9 @@ import (
 // maxDraftCount lets the leader execute one batch while the previous one is being built.
 const maxDraftCount = 2
 
+// effectsBuildWork is described at estimateWork.
+const effectsBuildWork = 4
+
 // draft is a batch that is executed and has no entry yet. It goes through three steps:
 //
 //  1. ExecuteBatch applies its payments to the ledger, which is then ahead of the chain's head.
@@ -47,10 +50,14 @@ func (d *draft) build() {
 	d.buildOnce.Do(func() { d.built.Store(chain.BuildBatch(d.header, d.payments, &d.accumulator)) })
 }
 
-// estimateWork returns the work of build in plain transfers. A transfer of an envelope costs at least as much as one.
+// estimateWork returns the work of build in plain transfers. A transfer of an envelope costs at least as much as one,
+// and the leaf of a payment with effects as much as effectsBuildWork more.
 func (d *draft) estimateWork() (work int) {
 	for _, payment := range d.payments {
 		work += payment.CountCalls()
+		if payment.Effects != nil {
+			work += effectsBuildWork
+		}
 	}
 	return work
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+
 	"github.com/zamora-pay/zanzibar/internal/base/rlplist"
 )
 
@@ -98,6 +100,7 @@ func IteratePayments(entries []*Entry) iter.Seq2[uint32, *Payment] {
 func (b *Block) ScanPayments() iter.Seq2[uint32, *Payment] {
 	return func(yield func(uint32, *Payment) bool) {
 		var scratch Payment
+		var scratchEffects effects.Effects
 		for _, entry := range b.Entries {
 			var count int
 			isDecoded := entry.hasPayments.Load()
@@ -111,7 +114,7 @@ func (b *Block) ScanPayments() iter.Seq2[uint32, *Payment] {
 				if isDecoded {
 					payment = &entry.payments[row]
 				} else {
-					entry.records.Decode(row, payment)
+					entry.records.decodeInto(row, &entry.records.Hashes()[row], payment, &scratchEffects)
 				}
 				if !yield(entry.FirstIndex+uint32(row), payment) {
 					return

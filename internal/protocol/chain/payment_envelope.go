@@ -233,6 +233,20 @@ func (p *Payment) GetEnvelope() (*envelope.Envelope, error) {
 	return content, content.Decode(p.Raw)
 }
 
+// GetFirstCall returns the only or the first call of a payment of a batch. It is zero for a type that this version does
+// not know.
+func (p *Payment) GetFirstCall() (call envelope.Call) {
+	if p.IsEnvelope() {
+		return envelope.DecodeFirstCall(p.Raw)
+	}
+	var fields transactionFields
+	if fields.decode(p.Raw) == nil {
+		call = envelope.Call{To: common.Address(fields.to), Input: fields.calldata}
+		call.Value.SetBytes(fields.value)
+	}
+	return call
+}
+
 // LocateInput returns the span in Raw of a part of the calldata of the parsed payment, or of the input of a call.
 func (p *Payment) LocateInput(input []byte) effects.Span { return locateCalldata(p.Raw, input) }
 

@@ -8,6 +8,7 @@ package effects
 import (
 	"encoding/hex"
 	"iter"
+	"slices"
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -76,6 +77,33 @@ func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64
 	return &e.Transfers[0]
 }
 
+// Clone returns a copy of e with lists of its own. Like Decode it gives nil for an empty one.
+func (e *Effects) Clone() *Effects {
+	var clone *Effects
+	if len(e.Transfers) == 1 {
+		// Most payments have one transfer, which then needs no allocation of its own.
+		joined := &struct {
+			Effects
+			transfers [1]Transfer
+		}{*e, [1]Transfer(e.Transfers)}
+		clone = &joined.Effects
+		clone.Transfers = joined.transfers[:]
+	} else {
+		clone = new(*e)
+		clone.Transfers = cloneList(e.Transfers)
+	}
+	clone.Writes = cloneList(e.Writes)
+	clone.Events = cloneList(e.Events)
+	return clone
+}
+
+func cloneList[Element any](list []Element) []Element {
+	if len(list) == 0 {
+		return nil
+	}
+	return slices.Clone(list)
+}
+
 // selectTransfers yields, with their indexes, the transfers that a reader of the addresses for which isOwn is true may
 // see: all if the sender is one of them, and otherwise those from or to one.
 func (e *Effects) selectTransfers(isOwn func(common.Address) bool) iter.Seq2[int, *Transfer] {
@@ -128,10 +156,7 @@ func (e *Effects) AppendTransfersJSON(buffer, signed []byte, isOwn func(common.A
 }
 
 // IsNative reports whether the transfer moves the native asset.
-func (t *Transfer) IsNative() bool {
-	// The compiler would call the runtime to compare 20 bytes.
-	return [16]byte(t.Asset[:]) == [16]byte{} && [4]byte(t.Asset[16:]) == [4]byte{}
-}
+func (t *Transfer) IsNative() bool { return isSameAddress(&t.Asset, &common.Address{}) }
 
 // GetBytes returns the part of signed, the transaction of the span, that s locates. It is nil for an empty span.
 func (s Span) GetBytes(signed []byte) []byte {

@@ -96,6 +96,20 @@ func TestDecodeRefusesMalformedEffects(t *testing.T) {
 	}
 }
 
+func TestValuesOfEveryLengthSurviveTheEncoding(t *testing.T) {
+	original := &Effects{Sender: testSender, FeePayer: testSender}
+	for bitCount := range uint(257) {
+		transfer := Transfer{From: testSender, To: common.MaxAddress}
+		transfer.Value.SetAllOne().Rsh(&transfer.Value, bitCount)
+		original.Transfers = append(original.Transfers, transfer)
+	}
+	encoded := original.Encode()
+	require.Len(t, encoded, original.CountEncodedBytes())
+	decoded, err := Decode(encoded, testSender, 0)
+	require.NoError(t, err)
+	require.Equal(t, original, decoded)
+}
+
 func FuzzDecode(f *testing.F) {
 	for _, example := range listExamples() {
 		f.Add(example.Encode())
@@ -111,6 +125,10 @@ func FuzzDecode(f *testing.F) {
 			require.Len(t, transfer.Memo.GetBytes(signed), int(transfer.Memo.Length))
 		}
 		encoded := decoded.Encode()
+		for _, example := range listExamples() {
+			require.NoError(t, example.Decode(data, testSender, len(signed)))
+			require.Equal(t, encoded, example.Encode(), "a reused buffer must keep no field")
+		}
 		require.LessOrEqual(t, len(encoded), len(data))
 		require.Len(t, encoded, decoded.CountEncodedBytes())
 		logCount := 0

@@ -74,21 +74,36 @@ func (e *Envelope) decodeCalls(calls rlplist.Reader) error {
 	}
 	e.Calls = make([]Call, callCount)
 	for index := range e.Calls {
-		call := &e.Calls[index]
-		fields := calls.ReadList()
-		to := fields.ReadString()
-		call.Value.SetBytes(fields.ReadInteger())
-		call.Input = fields.ReadString()
-		calls.RecordError(fields.CheckEnd())
-		if len(to) != common.AddressLength {
-			calls.RecordError(
-				fmt.Errorf("%w: calls[%d].to has %d bytes, expected %d; contract creation is not supported",
-					ErrInvalid, index, len(to), common.AddressLength),
-			)
-		}
-		copy(call.To[:], to)
+		e.Calls[index].decode(&calls, index)
 	}
 	return calls.CheckEnd()
+}
+
+// decode reads the next element of calls, which has that index.
+func (c *Call) decode(calls *rlplist.Reader, index int) {
+	fields := calls.ReadList()
+	to := fields.ReadString()
+	c.Value.SetBytes(fields.ReadInteger())
+	c.Input = fields.ReadString()
+	calls.RecordError(fields.CheckEnd())
+	if len(to) != common.AddressLength {
+		calls.RecordError(fmt.Errorf("%w: calls[%d].to has %d bytes, expected %d; contract creation is not supported",
+			ErrInvalid, index, len(to), common.AddressLength))
+	}
+	copy(c.To[:], to)
+}
+
+// DecodeFirstCall returns the first call of raw, which Decode must accept. It reads no other.
+func DecodeFirstCall(raw []byte) (call Call) {
+	const precedingFieldCount = 4
+	outer := rlplist.NewReader(raw[1:])
+	fields := outer.ReadList()
+	for range precedingFieldCount {
+		fields.ReadString()
+	}
+	calls := fields.ReadList()
+	call.decode(&calls, 0)
+	return call
 }
 
 func (e *Envelope) decodeAccessList(tuples rlplist.Reader) error {

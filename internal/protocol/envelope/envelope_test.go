@@ -181,6 +181,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil || !payment.IsEnvelope() {
 			return
 		}
+		require.Equal(t, payment.Envelope.Calls[0], payment.GetFirstCall())
 		for _, call := range payment.Envelope.Calls {
 			require.Equal(t, string(call.Input), string(payment.LocateInput(call.Input).GetBytes(raw)))
 		}

@@ -26,6 +26,7 @@ type handler func(*Executor, invocation) error
 type function struct {
 	method abi.Method
 	run    handler
+	isView bool
 	// paddingBytes holds the number of leading zeros that each argument must have.
 	paddingBytes []int
 }
@@ -67,7 +68,7 @@ var (
 func bindFunctions(of *abi.ABI, handlers map[string]handler) map[selector]*function {
 	functions := map[selector]*function{}
 	for name, method := range of.Methods {
-		bound := &function{method: method, run: handlers[name]}
+		bound := &function{method: method, run: handlers[name], isView: method.IsConstant()}
 		for _, argument := range method.Inputs {
 			bound.paddingBytes = append(bound.paddingBytes, countPaddingBytes(argument.Type))
 		}
@@ -165,7 +166,7 @@ func (x *Executor) callFunction(call *envelope.Call) error {
 	if err != nil {
 		return err
 	}
-	if called.method.IsConstant() {
+	if called.isView {
 		return fmt.Errorf("%w: %s only reads; use eth_call", ErrInvalidCall, called.method.Sig)
 	}
 	return called.run(x, invoked)

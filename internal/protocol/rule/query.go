@@ -26,7 +26,7 @@ func Call(
 		if err != nil {
 			return nil, err
 		}
-		if called.method.IsConstant() {
+		if called.isView {
 			err = called.run(x, invoked)
 			return x.output, err
 		}
@@ -68,7 +68,7 @@ func DryRun(
 	if err := x.getReadableError(isReadable); err != nil {
 		return nil, err
 	}
-	return x.cloneResult(), nil
+	return x.result.Clone(), nil
 }
 
 // GetCode answers eth_getCode. Only an address with functions has code.

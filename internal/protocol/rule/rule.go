@@ -7,7 +7,6 @@ package rule
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -125,7 +124,7 @@ func (x *Executor) ComputeEffects(payment *chain.Payment) (*effects.Effects, err
 	if x.Block.IsPlainTransfer(payment) {
 		return nil, nil
 	}
-	return x.cloneResult(), nil
+	return x.result.Clone(), nil
 }
 
 func (x *Executor) begin(payment *chain.Payment, sender common.Address) {
@@ -136,22 +135,6 @@ func (x *Executor) begin(payment *chain.Payment, sender common.Address) {
 	}
 	x.output = nil
 	x.resetOverlay()
-}
-
-func (x *Executor) cloneResult() *effects.Effects {
-	result := x.result
-	result.Transfers = cloneList(result.Transfers)
-	result.Writes = cloneList(result.Writes)
-	result.Events = cloneList(result.Events)
-	return &result
-}
-
-// cloneList returns nil for an empty list, as effects.Decode does.
-func cloneList[Element any](list []Element) []Element {
-	if len(list) == 0 {
-		return nil
-	}
-	return slices.Clone(list)
 }
 
 // executePayment returns the reason of a refusal, and completes its other fields. The reasons that no later state

@@ -40,7 +40,9 @@ func (b *stateBuilder) addEntry(_ *chain.Entry, changes []ledger.Change) {
 		if byte(suffix)%stateShardCount != b.shard {
 			continue
 		}
-		deferred := &b.deferred[suffix/stateShardCount%deferredChangeCount]
+		// The top bits of the nonce keep an account apart from the records of its address.
+		keyPrefix := (change.Before.Nonce | change.After.Nonce) >> 32
+		deferred := &b.deferred[(uint64(suffix/stateShardCount)+keyPrefix)%deferredChangeCount]
 		if deferred.Address == change.Address && deferred.After == change.Before {
 			deferred.After = change.After
 		} else {

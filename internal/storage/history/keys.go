@@ -98,6 +98,8 @@ type itemBuilder struct {
 	sorter      itemSorter
 	// starts, addresses and ends hold the unsorted items of the payments, by kind.
 	starts, addresses, ends []item
+	// hasRepeats is set if addresses may hold an item twice.
+	hasRepeats bool
 }
 
 var itemBuilders = sync.Pool{New: func() any { return new(itemBuilder) }}
@@ -122,12 +124,15 @@ func (b *itemBuilder) addPayment(payment *chain.Payment, slot uint64) {
 	if intentID, hasIntentID := payment.GetIntentID(); hasIntentID {
 		b.addHash(&intentID, slot)
 	}
+	b.hasRepeats = true
+	var previous common.Address
 	start := len(b.addresses)
 	for address := range listIndexedAddresses(payment) {
-		b.addresses = append(b.addresses, item{b.addressKeys.getKey(&address), slot})
+		if len(b.addresses) == start || address != previous {
+			b.addresses = append(b.addresses, item{b.addressKeys.getKey(&address), slot})
+			previous = address
+		}
 	}
-	slices.SortFunc(b.addresses[start:], compareItems)
-	b.addresses = b.addresses[:start+len(slices.Compact(b.addresses[start:]))]
 }
 
 // appendSorted overwrites unsorted. items has the capacity for it.
@@ -160,6 +165,10 @@ func buildItems(block *chain.Block) []item {
 	items := make([]item, 0, len(builder.starts)+len(builder.addresses)+len(ofBlock)+len(builder.ends))
 	for _, kind := range [][]item{builder.starts, builder.addresses, ofBlock, builder.ends} {
 		items = builder.appendSorted(items, kind)
+	}
+	if builder.hasRepeats {
+		builder.hasRepeats = false
+		return slices.Compact(items)
 	}
 	return items
 }

@@ -30,3 +30,6 @@ Huge pages help. The gain of the serial builds is within the noise; they stay be
 | More headroom for the collector at once | Not built. Cycles took 10 to 80 ms beside the loops, with pauses mostly under 1 ms, and more headroom means more new pages. |
 
 A process skips all of this under strict overcommit, under a limit on its address space, or with at most 4 GiB of memory, where the allocation could be fatal.
+
+The range was 2 GiB at first. With 100 million wallets at 400,000 payments/s a producer's heap reached 2.56 GB, so its top had small pages that the loops mapped themselves. It is now a quarter of the memory, from 2 to 8 GiB.
+Mapping took about 4 ms for each MB on those machines. The gain of the larger range was not measured alone.

@@ -93,3 +93,40 @@ The machines mostly waited: no role computed for half of its time, even in the c
 
 **The question.** The new hot path has run only on one machine, which is out of CPU time at 300,000 payments/s. With 100 million wallets on separate machines, which role or phase ends the way to 500,000/s, and does the answer need a change of the protocol, which is cheap only until the formats freeze?
 Light gateways have never run at that size either.
+
+### Method
+
+7ffedd00 with `experiments/phasetrace/7ffedd00.patch`, 100 million wallets, and a retention of 40 blocks. 28 virtual machines (AMD EPYC with AVX-512), 163 vCPUs: 3 producers, 3 gateways with a ledger, 4 verifiers and 4 generators of 8,
+9 light gateways of 4, and 5 brokers of 3. The least round trip was 3 ms. **The hosts withheld up to 67% of a producer's CPU time.** Each load is one run of 20 to 24 s, in this order on one chain. The last two used only the light gateways.
+
+| Offered/s | Confirmed/s | p50, ms | p99, ms | Light gateway, GiB | Producer, GiB |
+| --- | --- | --- | --- | --- | --- |
+| 150,000, cold | 149,287 | 30 to 38 | 190 to 200 | under 0.5 | 8 |
+| 300,000 | 299,494 | 54 to 66 | 273 to 314 | under 0.5 | 9 |
+| 500,000 | 168,817 | miss | miss | 1 | 9 |
+| 400,000 after a ramp of 6 s | 269,333 of 354,973 | 579 to 661 | miss | 1 | 9 |
+
+The ranges are those of the four generators. 872b478 had confirmed at most 200,000/s.
+
+| Phase, ms: p50 / p90 / p99 | 150,000/s | 300,000/s | 500,000/s offered |
+| --- | --- | --- | --- |
+| Gateway, until it sends | 2.3 / 4.1 / 6.9 | 2.5 / 4.3 / 11 | 134 / 303 / 497 |
+| Signature check, with its queue | 0.6 / 0.9 / 1.4 | 0.9 / 1.9 / 8.0 | 1.2 / 3.5 / 25 |
+| Leader, until the batch is cut | 4.0 / 12 / 85 | 8.4 / 21 / 51 | 186 / 693 / 2,579 |
+| Commit | 7.3 / 16 / 50 | 14 / 29 / 151 | 21 / 53 / 90 |
+| The rest of the wait for three brokers | 2.8 / 7.6 / 30 | 4.4 / 18 / 63 | 6.6 / 24 / 67 |
+| The certificate's fsync | 1.1 / 4.4 / 20 | 0.9 / 6.3 / 15 | 8.7 / 35 / 69 |
+| Links and mailboxes | 6.5 / 17 / 59 | 9.8 / 31 / 177 | 30 / 293 / 1,372 |
+| **All, at the gateway** | **26 / 57 / 183** | **49 / 112 / 244** | **468 / 1,201 / 3,700** |
+
+### What it showed
+
+No finding needed a change of the protocol.
+
+1. **The sealer's loop is the ceiling.** With 100 million accounts it takes about 1.4 µs for a payment, of which 40% are cache misses. Verifiers were 20% busy, and brokers 18%.
+2. **A backlog made itself worse.** 400,000/s held for three seconds, until a stall. The hottest sender has a tenth of the payments, so they were parked behind its gap. The parking table's work grew with its size, and took over half of the leader's loop.
+   The gateways' loops were full of timer scans that grew the same way. Half of the producers' CPU time was idle meanwhile.
+3. **The rule for fitness compared a loaded leader with idle followers,** and declared all three unfit within 1.2 s. Once an overloaded leader went solo and sealed a void mark, with every node up.
+4. The tail at the two lower loads follows the hosts: at 300,000/s one gateway had a tenth of the payments and half of the slowest 1%.
+
+**Wrong guess.** The relay of the log was suspected of waiting for its gateway's loop. It has none.

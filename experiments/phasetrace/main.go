@@ -1,7 +1,7 @@
 // Command phasetrace prints where the time of a payment goes.
 // journal/where-the-time-goes.md has the method and the results.
 //
-// It reads the files that the nodes of a build with 872b478.patch write. Every duration is the difference of two
+// It reads the files that the nodes of a build with one of the patches here write. Every duration is the difference of two
 // readings of one machine's clock, so the clocks need not agree.
 //
 // Usage: phasetrace FIRST_UNIX_SECOND LAST_UNIX_SECOND FILE.trace...

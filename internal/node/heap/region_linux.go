@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	regionBytes   = 2 << 30
-	hugePageBytes = 2 << 20
+	// The region takes a quarter of the memory, within these bounds. At 400,000 payments/s a producer's heap has 2.6 GB.
+	minRegionBytes = 2 << 30
+	maxRegionBytes = 8 << 30
+	hugePageBytes  = 2 << 20
 	// populatePeriod is the time between two comparisons of the mapped pages with the heap's goal.
 	populatePeriod = 250 * time.Millisecond
 	// maxMarginBytes bounds the pages that are mapped past the goal, which a few large requests would otherwise inflate.
@@ -52,13 +54,18 @@ func reserve(getContainerLimit memlimit.Provider) Region {
 	if err != nil && !isUnlimited {
 		return Region{err: fmt.Errorf("read the memory limit of the control group: %w", err)}
 	}
-	if !isUnlimited && limitBytes <= 2*regionBytes || !hasSpareAddressSpace() {
+	memoryBytes := getReservableBytes()
+	if !isUnlimited {
+		memoryBytes = min(memoryBytes, limitBytes)
+	}
+	regionBytes := computeRegionBytes(memoryBytes)
+	if regionBytes == 0 {
 		return Region{}
 	}
 	defer debug.FreeOSMemory()
 	// Unlike make, a Builder does not zero its memory. That would make all of it resident if any of its addresses had been in use.
 	var builder strings.Builder
-	builder.Grow(regionBytes)
+	builder.Grow(int(regionBytes))
 	builder.WriteByte(0)
 	memory := unsafe.Slice(unsafe.StringData(builder.String()), regionBytes)
 	// Without huge pages the region still works.
@@ -66,15 +73,26 @@ func reserve(getContainerLimit memlimit.Provider) Region {
 	return Region{start: uintptr(unsafe.Pointer(unsafe.SliceData(memory))), byteCount: regionBytes}
 }
 
-func hasSpareAddressSpace() bool {
+func computeRegionBytes(memoryBytes uint64) uintptr {
+	if memoryBytes <= 2*minRegionBytes {
+		return 0
+	}
+	return uintptr(min(max(memoryBytes/4, minRegionBytes), maxRegionBytes)) &^ (hugePageBytes - 1)
+}
+
+// getReservableBytes returns the machine's memory, or 0 if unused address space might be refused.
+func getReservableBytes() uint64 {
 	var system unix.Sysinfo_t
 	var addressLimit unix.Rlimit
 	files, err := procfs.NewDefaultFS()
 	if err != nil || unix.Sysinfo(&system) != nil || unix.Getrlimit(unix.RLIMIT_AS, &addressLimit) != nil {
-		return false
+		return 0
 	}
 	mode, err := files.SysctlStrings("vm.overcommit_memory")
-	return err == nil && mode[0] != strictOvercommit && addressLimit.Cur == unix.RLIM_INFINITY && system.Totalram*uint64(system.Unit) > 2*regionBytes
+	if err != nil || mode[0] == strictOvercommit || addressLimit.Cur != unix.RLIM_INFINITY {
+		return 0
+	}
+	return system.Totalram * uint64(system.Unit)
 }
 
 // getNeededBytes returns how much of the region to map. The margin past goalBytes covers the growth until the next

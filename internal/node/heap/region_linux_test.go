@@ -53,22 +53,28 @@ func TestReserveTouchesNoPage(t *testing.T) {
 	}
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-	require.Less(t, usage.Maxrss<<10, int64(regionBytes/2))
+	require.Less(t, usage.Maxrss<<10, int64(minRegionBytes/2))
 }
 
 func TestSmallContainerGetsNoRegion(t *testing.T) {
-	require.Zero(t, reserve(func() (uint64, error) { return regionBytes, nil }))
+	require.Zero(t, reserve(func() (uint64, error) { return minRegionBytes, nil }))
 }
 
 func TestBurstOfAllocationsMapsOnlyTheMarginPastTheGoal(t *testing.T) {
 	const goalBytes = 64 << 20
-	region := Region{byteCount: regionBytes}
+	region := Region{byteCount: minRegionBytes}
 	require.EqualValues(t, goalBytes+2<<20, region.getNeededBytes(goalBytes, 1<<20))
-	require.EqualValues(t, goalBytes+256<<20, region.getNeededBytes(goalBytes, regionBytes))
+	require.EqualValues(t, goalBytes+256<<20, region.getNeededBytes(goalBytes, minRegionBytes))
 }
 
 func TestUnreadableContainerLimitGivesNoRegion(t *testing.T) {
 	region := reserve(func() (uint64, error) { return 0, fs.ErrPermission })
 	require.Zero(t, region.byteCount)
 	require.ErrorIs(t, region.Populate(t.Context()), fs.ErrPermission)
+}
+
+func TestRegionGrowsWithTheMemory(t *testing.T) {
+	for memoryGiB, expectedGiB := range map[uint64]uintptr{0: 0, 4: 0, 5: 2, 16: 4, 32: 8, 512: 8} {
+		require.Equal(t, expectedGiB<<30, computeRegionBytes(memoryGiB<<30), "%d GiB of memory", memoryGiB)
+	}
 }

@@ -244,7 +244,7 @@ func (t *RecordTable) GetEffects(row int, buffer *effects.Effects) *effects.Effe
 	location := &t.rows[row]
 	if location.receiverOffset == 0 {
 		var payment Payment
-		t.decodeWithHash(row, &common.Hash{}, &payment)
+		t.decodeInto(row, &common.Hash{}, &payment, nil)
 		return payment.GetEffects(buffer)
 	}
 	record := t.encoded[location.offset:]
@@ -275,14 +275,14 @@ func (t *RecordTable) decodeRecord(row int, record *batchRecord) {
 // Decode sets payment to that of a row, as Entry.Payments has it.
 func (t *RecordTable) Decode(row int, payment *Payment) {
 	hash := t.GetHash(row)
-	t.decodeWithHash(row, &hash, payment)
+	t.decodeInto(row, &hash, payment, nil)
 }
 
 // DecodeLike is Decode for a row whose signed transaction is that of parsed. It does not read parsed.Sender.
 func (t *RecordTable) DecodeLike(row int, parsed, payment *Payment) {
 	location := &t.rows[row]
 	if location.receiverOffset == 0 {
-		t.decodeWithHash(row, &parsed.Hash, payment)
+		t.decodeInto(row, &parsed.Hash, payment, nil)
 		return
 	}
 	*payment = Payment{
@@ -292,8 +292,9 @@ func (t *RecordTable) DecodeLike(row int, parsed, payment *Payment) {
 	}
 }
 
-func (t *RecordTable) decodeWithHash(row int, hash *common.Hash, payment *Payment) {
-	var record batchRecord
+// decodeInto is Decode for a row with that hash. Any Effects of payment use the memory of buffer, unless that is nil.
+func (t *RecordTable) decodeInto(row int, hash *common.Hash, payment *Payment, buffer *effects.Effects) {
+	record := batchRecord{buffer: buffer}
 	t.decodeRecord(row, &record)
 	record.fillPayment(payment)
 	payment.Hash = *hash
@@ -305,10 +306,11 @@ func (t *RecordTable) decodeWithHash(row int, hash *common.Hash, payment *Paymen
 // decodes no other.
 func SelectByParty(entries []*Entry, isSelected func(common.Address) bool) iter.Seq2[uint32, *Payment] {
 	return func(yield func(uint32, *Payment) bool) {
+		var buffer effects.Effects
 		for _, entry := range entries {
 			records := entry.Records()
 			for row := range records.Len() {
-				payment := records.decodeIfSelected(row, isSelected)
+				payment := records.decodeIfSelected(row, isSelected, &buffer)
 				if payment != nil && !yield(records.GetIndex(row), payment) {
 					return
 				}
@@ -317,16 +319,19 @@ func SelectByParty(entries []*Entry, isSelected func(common.Address) bool) iter.
 	}
 }
 
-func (t *RecordTable) decodeIfSelected(row int, isSelected func(common.Address) bool) *Payment {
+func (t *RecordTable) decodeIfSelected(row int, isSelected func(common.Address) bool, buffer *effects.Effects) *Payment {
 	sender, receiver := t.GetParties(row)
 	if t.rows[row].receiverOffset != 0 && !isSelected(*sender) && !isSelected(*receiver) {
 		return nil
 	}
 	var payment Payment
-	t.decodeWithHash(row, &common.Hash{}, &payment)
+	t.decodeInto(row, &common.Hash{}, &payment, buffer)
 	for party := range payment.Parties() {
 		if isSelected(party) {
 			payment.Hash = t.GetHash(row)
+			if payment.Effects != nil {
+				payment.Effects = buffer.Clone()
+			}
 			return new(payment)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // Every gateway indexes every payment by its hash, but is asked about few of them. So a batch records the start of each
@@ -144,9 +145,10 @@ func (t *RecordTable) AppendLeaves(leaves []common.Hash, firstRow, endRow int) [
 	added := leaves[len(leaves)-(endRow-firstRow):]
 	firstIndex, _ := slices.BinarySearch(t.effectRows, firstRow)
 	endIndex, _ := slices.BinarySearch(t.effectRows, endRow)
+	var buffer effects.Effects
 	for _, row := range t.effectRows[firstIndex:endIndex] {
 		var payment Payment
-		t.decodeWithHash(row, &added[row-firstRow], &payment)
+		t.decodeInto(row, &added[row-firstRow], &payment, &buffer)
 		added[row-firstRow] = payment.ComputeLeaf()
 	}
 	return leaves

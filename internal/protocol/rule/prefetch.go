@@ -11,6 +11,7 @@ import (
 // Prefetcher loads state into the CPU's cache.
 type Prefetcher interface {
 	AddAccount(address *common.Address)
+	AddBalance(asset uint32, owner *common.Address)
 	AddRecord(key effects.Key)
 }
 
@@ -51,9 +52,7 @@ func prefetchAssetCall(payment *chain.Payment, to *common.Address, input []byte,
 		return
 	}
 	if isFirst {
-		state.AddRecord(effects.NewAccountKey(effects.KindBalance, asset, &payment.Sender))
+		state.AddBalance(asset, &payment.Sender)
 	}
-	state.AddRecord(
-		effects.NewAccountKey(effects.KindBalance, asset, (*common.Address)(input[selectorBytes+addressOffset:])),
-	)
+	state.AddBalance(asset, (*common.Address)(input[selectorBytes+addressOffset:]))
 }

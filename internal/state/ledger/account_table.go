@@ -73,7 +73,8 @@ func (t *accountTable) findHashedAccount(address *common.Address, hash uint64) (
 	mask := t.index.getMask()
 	slot, tag := splitHash(hash, mask)
 	for ; t.index.elements[slot] != 0; slot = (slot + 1) & mask {
-		if value := t.index.elements[slot]; value&^mask == tag && t.getRecord(value&mask-1).address == *address {
+		value := t.index.elements[slot]
+		if value&^mask == tag && isSameAddress(&t.getRecord(value&mask-1).address, address) {
 			return value&mask - 1, true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
@@ -20,33 +21,64 @@ func (l *Ledger) applyAssetTransfer(transfer *effects.Transfer) error {
 	if transfer.Value.IsZero() {
 		return nil
 	}
-	if transfer.From != (common.Address{}) {
-		key, index, record := l.findBalance(asset, &transfer.From)
-		if record.Value.Lt(&transfer.Value) {
+	if !isSameAddress(&transfer.From, &common.Address{}) {
+		index, balance := l.findBalance(asset, &transfer.From)
+		if balance.Lt(&transfer.Value) {
 			return fmt.Errorf("%w: %s has insufficient funds: balance %s of asset %s, debit %s",
-				ErrInapplicableEffects, transfer.From, record.Value.Dec(), transfer.Asset, transfer.Value.Dec())
+				ErrInapplicableEffects, transfer.From, balance.Dec(), transfer.Asset, transfer.Value.Dec())
 		}
-		record.Value.Sub(&record.Value, &transfer.Value)
-		l.writeRecord(&key, index, record)
+		var updated Account
+		updated.Balance.Sub(balance, &transfer.Value)
+		l.writeBalance(asset, &transfer.From, index, &updated)
 	}
-	if transfer.To != (common.Address{}) {
-		key, index, record := l.findBalance(asset, &transfer.To)
-		record.Value.Add(&record.Value, &transfer.Value)
-		l.writeRecord(&key, index, record)
+	if !isSameAddress(&transfer.To, &common.Address{}) {
+		index, balance := l.findBalance(asset, &transfer.To)
+		var updated Account
+		updated.Balance.Add(balance, &transfer.Value)
+		l.writeBalance(asset, &transfer.To, index, &updated)
 	}
 	return nil
 }
 
-func (l *Ledger) findBalance(
-	asset uint32,
-	owner *common.Address,
-) (key effects.Key, index uint32, record effects.Record) {
-	key = effects.NewAccountKey(effects.KindBalance, asset, owner)
-	index = l.records.table.findKey(&key)
-	if index != noIndex {
-		record.Value = l.records.table.getRecord(index).Balance
+// zeroBalance is never written.
+var zeroBalance uint256.Int
+
+// findBalance returns the index of a balance's record, or noIndex, and its value, which must not be modified.
+func (l *Ledger) findBalance(asset uint32, owner *common.Address) (index uint32, balance *uint256.Int) {
+	index = l.records.table.findKeyParts(getBalancePrefix(asset), owner)
+	if index == noIndex {
+		return index, &zeroBalance
 	}
-	return key, index, record
+	return index, &l.records.table.getRecord(index).Balance
+}
+
+// writeBalance is writeRecord for updated.Balance, at the index of findBalance.
+func (l *Ledger) writeBalance(asset uint32, owner *common.Address, index uint32, updated *Account) {
+	if index == noIndex || updated.Balance.IsZero() {
+		key := effects.NewAccountKey(effects.KindBalance, asset, owner)
+		l.writeRecord(&key, index, effects.Record{Value: updated.Balance})
+		return
+	}
+	l.updateRecord(index, updated)
+}
+
+// updateRecord sets the record at index, whose kind has no expiry and no index, to updated.Balance, which is not 0.
+func (l *Ledger) updateRecord(index uint32, updated *Account) {
+	stored := l.records.table.getRecord(index)
+	if !l.isReplaying {
+		l.journalAccount(index|recordFlag, stored, false)
+	}
+	updated.Nonce = stored.Nonce
+	l.records.table.setAccount(stored, updated)
+}
+
+func (l *Ledger) setLogCount(logCount uint32) {
+	record, index := effects.NewLogCount(l.block.Number, logCount), l.records.table.findKey(&effects.LogCountKey)
+	if index == noIndex {
+		l.writeRecord(&effects.LogCountKey, index, record)
+	} else {
+		l.updateRecord(index, &Account{Balance: record.Value})
+	}
 }
 
 // applyWrites applies the writes of a payment, and counts its logs.
@@ -55,7 +87,7 @@ func (l *Ledger) findBalance(
 // number of unexpired records, and neither a seal nor a plain transfer has any work for them.
 func (l *Ledger) applyWrites(applied *effects.Effects) {
 	if logCount := applied.CountLogs(); logCount > 0 {
-		l.setRecord(&effects.LogCountKey, effects.NewLogCount(l.block.Number, applied.FirstLogIndex+uint32(logCount)))
+		l.setLogCount(applied.FirstLogIndex + uint32(logCount))
 	}
 	if len(applied.Writes) == 0 {
 		return

@@ -28,11 +28,11 @@ func (q *prefetchQueue) AddRecord(key effects.Key) {
 	q.records.addHash(q.ledger, &q.ledger.records.table.accountTable, hashKey(&key))
 }
 
-func (q *prefetchQueue) addBalance(asset uint32, owner *common.Address) {
+func (q *prefetchQueue) AddBalance(asset uint32, owner *common.Address) {
 	if asset == 0 {
 		q.AddAccount(owner)
 	} else {
-		q.AddRecord(effects.NewAccountKey(effects.KindBalance, asset, owner))
+		q.records.addHash(q.ledger, &q.ledger.records.table.accountTable, hashKeyParts(getBalancePrefix(asset), owner))
 	}
 }
 
@@ -45,9 +45,9 @@ func (q *prefetchQueue) addEffects(applied *effects.Effects) {
 		transfer := &applied.Transfers[index]
 		asset := effects.GetAssetNumber(&transfer.Asset)
 		if index == 0 && asset != 0 {
-			q.addBalance(asset, &transfer.From)
+			q.AddBalance(asset, &transfer.From)
 		}
-		q.addBalance(asset, &transfer.To)
+		q.AddBalance(asset, &transfer.To)
 	}
 	for index := range applied.Writes {
 		q.AddRecord(applied.Writes[index].Key)

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"math"
+	"math/bits"
 	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
@@ -46,7 +48,18 @@ type deletion struct {
 	version Version
 }
 
-func hashKey(key *effects.Key) uint64 { return maphash.Bytes(addressSeed, key[:]) }
+// keyPrefixFactor is odd, and 2^64 divided by the golden ratio.
+const keyPrefixFactor = 0x9e3779b97f4a7c15
+
+func hashKey(key *effects.Key) uint64 { return hashKeyParts(getKeyPrefix(key), key.GetAccount()) }
+
+// hashKeyParts lets the key of a balance be found without assembling it, whose narrow stores would stall the hash.
+func hashKeyParts(prefix uint32, account *common.Address) uint64 {
+	high, low := bits.Mul64(hashAddress(account)^uint64(prefix), keyPrefixFactor)
+	return high ^ low
+}
+
+func getBalancePrefix(asset uint32) uint32 { return uint32(effects.KindBalance)<<24 | asset }
 
 func getKeyPrefix(key *effects.Key) uint32 { return binary.BigEndian.Uint32(key[:]) }
 
@@ -64,19 +77,24 @@ func (a *accountRecord) decodeKey() (key effects.Key) {
 	return key
 }
 
-func (a *accountRecord) hasKey(key *effects.Key) bool {
-	return uint32(a.Nonce>>32) == getKeyPrefix(key) && isSameAddress(&a.address, key.GetAccount())
+func (a *accountRecord) hasKey(prefix uint32, account *common.Address) bool {
+	return uint32(a.Nonce>>32) == prefix && isSameAddress(&a.address, account)
 }
 
 // findKey returns the index of the record of key, whose value may be 0, or noIndex.
 func (t *recordTable) findKey(key *effects.Key) uint32 {
+	return t.findKeyParts(getKeyPrefix(key), key.GetAccount())
+}
+
+func (t *recordTable) findKeyParts(prefix uint32, account *common.Address) uint32 {
 	if t.count == 0 {
 		return noIndex
 	}
 	mask := t.index.getMask()
-	for slot, tag := splitHash(hashKey(key), mask); t.index.elements[slot] != 0; slot = (slot + 1) & mask {
+	slot, tag := splitHash(hashKeyParts(prefix, account), mask)
+	for ; t.index.elements[slot] != 0; slot = (slot + 1) & mask {
 		value := t.index.elements[slot]
-		if value&^mask == tag && value != tombstone && t.getRecord(value&mask-1).hasKey(key) {
+		if value&^mask == tag && value != tombstone && t.getRecord(value&mask-1).hasKey(prefix, account) {
 			return value&mask - 1
 		}
 	}
@@ -101,7 +119,7 @@ func (t *accountTable) findSharedKey(key *effects.Key, skippedIndex uint32) uint
 		}
 		var record accountRecord
 		t.getRecord(candidate).loadShared(&record)
-		if record.hasKey(key) {
+		if record.hasKey(getKeyPrefix(key), key.GetAccount()) {
 			return candidate
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -18,11 +17,6 @@ const maxInlinePaymentCount = 8
 
 var nullResult = []byte(nullJSON)
 
-// resultBuffer holds a receipt.
-type resultBuffer [batchResultBytes]byte
-
-var resultBuffers = sync.Pool{New: func() any { return new(resultBuffer) }}
-
 // Call is one request.
 type Call struct {
 	request  request
@@ -34,7 +28,7 @@ type Call struct {
 	// body is the encoded result, or the error object if hasFailed.
 	body []byte
 	// resultBuffer is that of GetResultBuffer, or nil.
-	resultBuffer   *resultBuffer
+	resultBuffer   *[]byte
 	hasFailed      bool
 	hasComputeSlot bool
 	// isStale is set by MarkStale, and needsFailover if another node may have a better answer.
@@ -102,22 +96,6 @@ func (c *Call) ParseParams(requiredCount int, targets ...*gjson.Result) error {
 		}
 	}
 	return nil
-}
-
-// GetResultBuffer returns an empty slice to which the caller may append the result of this call. The server reuses its
-// memory once the response is written, so the caller must keep no part of it.
-func (c *Call) GetResultBuffer() []byte {
-	if c.resultBuffer == nil {
-		c.resultBuffer = resultBuffers.Get().(*resultBuffer)
-	}
-	return c.resultBuffer[:0]
-}
-
-func (c *Call) releaseResultBuffer() {
-	if c.resultBuffer != nil {
-		resultBuffers.Put(c.resultBuffer)
-		c.resultBuffer, c.body = nil, nil
-	}
 }
 
 // Finish answers a call that a PaymentHandler received, like the return values of a Handler.

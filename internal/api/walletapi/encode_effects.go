@@ -1,7 +1,6 @@
 package walletapi
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,11 +15,18 @@ import (
 
 // Typical sizes of the encodings, for the capacity of buffers.
 const (
-	transferBytes = 224
-	logBytes      = 640
+	transferBytes = 160
+	logBytes      = 704
 )
 
 var bloomBuilders = sync.Pool{New: func() any { return new(chain.BloomBuilder) }}
+
+func estimateReceiptBytes(payment *chain.Payment) int {
+	if payment.Effects == nil {
+		return receiptBytes
+	}
+	return receiptBytes + (1+len(payment.Effects.Transfers))*transferBytes + payment.Effects.CountLogs()*logBytes
+}
 
 // appendVisibleReceipt is appendReceipt for a payment of any type.
 func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFee uint64, shown visibility) []byte {
@@ -28,8 +34,7 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 	if payment.Effects == nil {
 		return appendReceipt(buffer, record, baseFee)
 	}
-	target, logCount := selectTarget(payment, shown), payment.Effects.CountLogs()
-	buffer = slices.Grow(buffer, receiptBytes+len(payment.Effects.Transfers)*transferBytes+logCount*logBytes)
+	target := selectTarget(payment, shown)
 	buffer = appendData(buffer, `{"transactionHash":`, payment.Hash[:])
 	buffer = append(append(buffer, `,"confirmation":"`...), record.Status...)
 	buffer = appendSlot(append(buffer, `",`...), record.Slot)
@@ -44,7 +49,7 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 	buffer = append(buffer, `,"transfers":`...)
 	buffer = payment.Effects.AppendTransfersJSON(buffer, payment.Raw, shown.showsAddress)
 	buffer = append(buffer, `,"status":"0x1","contractAddress":null,"logs":[`...)
-	if logCount == 0 {
+	if payment.Effects.CountLogs() == 0 {
 		return append(append(append(buffer, `],"logsBloom":`...), emptyBloom...), '}')
 	}
 	builder := bloomBuilders.Get().(*chain.BloomBuilder)

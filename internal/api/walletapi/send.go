@@ -150,7 +150,8 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 			return
 		}
 		shown := newSubmitterVisibility(s.call.Grant(), record.Payment)
-		receipt := appendVisibleReceipt(s.call.GetResultBuffer(), &record, baseFee, shown)
+		buffer := s.call.GetResultBuffer(estimateReceiptBytes(record.Payment))
+		receipt := appendVisibleReceipt(buffer, &record, baseFee, shown)
 		if record.IsRepeat {
 			receipt = append(receipt[:len(receipt)-len("}")], `,"duplicate":true}`...)
 		}

@@ -6,7 +6,6 @@
 package effects
 
 import (
-	"encoding/hex"
 	"iter"
 	"slices"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/fasthex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 )
 
@@ -139,16 +139,16 @@ func (e *Effects) AppendTransfersJSON(buffer, signed []byte, isOwn func(common.A
 			buffer = append(buffer, ',')
 		}
 		buffer = strconv.AppendUint(append(buffer, `{"index":"0x`...), uint64(index), 16)
-		buffer = hex.AppendEncode(append(buffer, `","from":"0x`...), transfer.From[:])
-		buffer = hex.AppendEncode(append(buffer, `","to":"0x`...), transfer.To[:])
+		buffer = fasthex.Append(append(buffer, `","from":"0x`...), transfer.From[:])
+		buffer = fasthex.Append(append(buffer, `","to":"0x`...), transfer.To[:])
 		if transfer.Value.IsUint64() {
 			buffer = strconv.AppendUint(append(buffer, `","value":"0x`...), transfer.Value.Uint64(), 16)
 		} else {
 			buffer = append(append(buffer, `","value":"`...), transfer.Value.Hex()...)
 		}
-		buffer = hex.AppendEncode(append(buffer, `","memo":"0x`...), transfer.Memo.GetBytes(signed))
+		buffer = fasthex.Append(append(buffer, `","memo":"0x`...), transfer.Memo.GetBytes(signed))
 		if !transfer.IsNative() {
-			buffer = hex.AppendEncode(append(buffer, `","asset":"0x`...), transfer.Asset[:])
+			buffer = fasthex.Append(append(buffer, `","asset":"0x`...), transfer.Asset[:])
 		}
 		buffer = append(buffer, `"}`...)
 	}

@@ -160,6 +160,9 @@ type proposeFlags struct {
 	// integerSetting is the setting of the one flag of integerFlags that was given, if any. integer is its value.
 	integerSetting chain.Setting
 	integer        uint64
+	// maxRoundTrip and leaderPriorities are nil unless their flags were given.
+	maxRoundTrip     *time.Duration
+	leaderPriorities *string
 }
 
 // integerFlags are the flags of "propose" that take a number.
@@ -192,6 +195,10 @@ func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*cha
 			return nil, fmt.Errorf("--minimum-balance is %.80q, expected a decimal integer: %w", p.minimumBalance, err)
 		}
 		return schedule.NewChange(height, chain.SettingMinimumBalance, 0, new(balance.Bytes32())[:]), nil
+	case p.maxRoundTrip != nil:
+		return buildMaxRoundTripChange(schedule, height, *p.maxRoundTrip)
+	case p.leaderPriorities != nil:
+		return buildLeaderPriorityChange(schedule, height, *p.leaderPriorities)
 	case p.nodeName != "":
 		node, err := parseSigningNode(p.nodeName, schedule.Genesis)
 		var key chain.PublicKey
@@ -224,7 +231,8 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "propose FILE (--base-fee UNITS | --fee-account ADDRESS | --node NODE --public-key KEY |\n" +
 			"    --block-gas-limit GAS | --block-byte-limit BYTES | --protocol-version VERSION |\n" +
-			"    --authority ADDRESS | --minimum-balance UNITS | --exact-blooms 0|1)",
+			"    --authority ADDRESS | --minimum-balance UNITS | --exact-blooms 0|1 |\n" +
+			"    --max-round-trip DURATION | --leader-priority LIST)",
 		Short: "Write a new FILE with a change for the producers to approve",
 		Args:  cobra.ExactArgs(1),
 		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
@@ -232,6 +240,12 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 				if command.Flags().Changed(flag.name) {
 					chosen.integerSetting = flag.setting
 				}
+			}
+			if !command.Flags().Changed("max-round-trip") {
+				chosen.maxRoundTrip = nil
+			}
+			if !command.Flags().Changed("leader-priority") {
+				chosen.leaderPriorities = nil
 			}
 			path := arguments[0]
 			if _, err := os.Lstat(path); err == nil {
@@ -264,7 +278,9 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	settingFlags := []string{"fee-account", "node", "authority", "minimum-balance"}
+	settingFlags := []string{"fee-account", "node", "authority", "minimum-balance", "max-round-trip", "leader-priority"}
+	chosen.maxRoundTrip = flags.Duration("max-round-trip", 0, maxRoundTripUsage)
+	chosen.leaderPriorities = flags.String("leader-priority", "", leaderPriorityUsage)
 	for _, flag := range integerFlags {
 		flags.Uint64Var(&chosen.integer, flag.name, 0, flag.usage)
 		settingFlags = append(settingFlags, flag.name)

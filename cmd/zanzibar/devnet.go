@@ -6,6 +6,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,8 @@ func newDevnetCommand() *cobra.Command {
 
 func newDevnetUpCommand(directory *string) *cobra.Command {
 	var isPrivate bool
+	var maxRoundTrip time.Duration
+	var leaderPriorities string
 	options := &devnet.Options{
 		WalletCount: new(int), ProducerCount: new(int), BrokerCount: new(int), GatewayCount: new(int),
 		LightGatewayCount: new(int),
@@ -58,6 +61,15 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 			if command.Flags().Changed("private") {
 				options.IsPrivate = &isPrivate
 			}
+			if command.Flags().Changed("max-round-trip") {
+				options.MaxRoundTrip = &maxRoundTrip
+			}
+			if command.Flags().Changed("leader-priority") {
+				options.LeaderPriorities, err = parseLeaderPriorities(leaderPriorities)
+				if err != nil {
+					return err
+				}
+			}
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
@@ -80,6 +92,8 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")
 	flags.StringVar(&options.HistoryURL, "history-url", "", "upload the history to the s3:// or file:// `URL`")
+	flags.DurationVar(&maxRoundTrip, "max-round-trip", 0, maxRoundTripUsage)
+	flags.StringVar(&leaderPriorities, "leader-priority", "", leaderPriorityUsage)
 	flags.BoolVar(&isPrivate, "private", false, "serve balances and payments only with a token from \"zanzibar token\"")
 	flags.StringSliceVar((*[]string)(&options.AllowedOrigins), "origin", nil,
 		"web `origin` whose pages may call a private devnet, or * (repeatable)")

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// freshnessBound is how long after a probe was sent its answer proves freshness. It scales with the interval.
-	freshnessBound = 250 * time.Millisecond
 	// maxForwardingLag is the number of final blocks that the view may lack while the node forwards payments that need a quorum.
 	maxForwardingLag = 4
 	// maxWaitingProofCount bounds the answers whose positions have not been applied.
@@ -41,6 +39,8 @@ type Proofs struct {
 	Pending PendingEvidence
 	// IsViewBehind is set while the view lacks more than maxForwardingLag blocks that are known to be final.
 	IsViewBehind bool
+	// FreshnessBound is how long after a probe was sent its answer proves freshness.
+	FreshnessBound time.Duration
 }
 
 // Evaluate returns the freshness at now.
@@ -101,12 +101,13 @@ func (u *upstream) getProofs() Proofs {
 	}
 	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), max(u.getForwardingExpiry(), u.handoverSeenAt)
 	proofs.RecentUntil = u.provenUntil + u.genesis.Scale(chainview.BriefOutageDuration)
+	proofs.FreshnessBound = u.freshnessBound
 	proofs.Members = u.genesis.Members()
 	proofs.Holders = u.getHolderEvidence()
 	proofs.IsViewBehind = u.isViewBehind()
 	proofs.Pending = u.getPendingEvidence(proofs.Holders[:])
 	if u.viewLeader.isLive {
-		proofs.QuorumUntil = u.quorumAt + u.genesis.Scale(freshnessBound)
+		proofs.QuorumUntil = u.quorumAt + u.freshnessBound
 	}
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
@@ -118,7 +119,7 @@ func (u *upstream) getProofs() Proofs {
 func (u *upstream) hasQuorumLeader(now monotime.Time) bool { return now <= u.getQuorumLeaderExpiry() }
 
 func (u *upstream) getQuorumLeaderExpiry() monotime.Time {
-	return u.liveAt + u.producers[u.liveProducer].periodExtension + u.genesis.Scale(freshnessBound)
+	return u.liveAt + u.producers[u.liveProducer].periodExtension + u.freshnessBound
 }
 
 func (u *upstream) isViewBehind() bool {
@@ -165,7 +166,7 @@ func (u *upstream) addProof(answer proof) {
 // chain, and forwards its abandoned payments. heartbeat may be nil.
 func (u *upstream) observeExpiredAnswer(now monotime.Time, heartbeat *wire.Heartbeat) {
 	if u.id.Role == wire.RoleProducer && heartbeat != nil && u.isCurrentLiveLeader(heartbeat) && u.replica.KnownFinal().Block <= u.replica.View().Final.Block {
-		u.followingUntil = now + u.genesis.Scale(freshnessBound)
+		u.followingUntil = now + u.freshnessBound
 	}
 }
 
@@ -173,7 +174,25 @@ func (u *upstream) hasApplied(answer *proof) bool {
 	return u.replica.HasApplied(answer.position) && u.replica.View().Final.Block >= answer.finalHeight
 }
 
+// updateFreshnessBound applies the bound of the final view. A proof counts only once the view has the leader's final
+// block, so none is judged by a bound that the chain had replaced by then.
+func (u *upstream) updateFreshnessBound() {
+	view := u.replica.View()
+	bound := view.GetFinalSchedule(u.genesis).GetFreshnessBound(view.Final.Block + 1)
+	if bound == u.freshnessBound {
+		return
+	}
+	u.freshnessBound = bound
+	u.liveLeader.SetBound(bound)
+	u.anyLeader.SetBound(bound)
+	u.liveClaims.SetBound(bound)
+	for index := range u.brokers {
+		u.brokers[index].breaker.SetBound(bound)
+	}
+}
+
 func (u *upstream) applyProofs(now monotime.Time) {
+	u.updateFreshnessBound()
 	u.applyReports()
 	if u.isHandoverPending(now) {
 		u.handoverSeenAt = now
@@ -184,7 +203,7 @@ func (u *upstream) applyProofs(now monotime.Time) {
 		}
 		u.anyLeader.Observe(now, answer.sentAt)
 		u.provenUntil = max(u.provenUntil, u.anyLeader.GetExpiry())
-		u.nextSealAt, u.followingUntil = answer.nextSealAt, now+u.genesis.Scale(freshnessBound)
+		u.nextSealAt, u.followingUntil = answer.nextSealAt, now+u.freshnessBound
 		if answer.isLive {
 			u.observeLiveLeader(now, &answer)
 		}
@@ -211,7 +230,7 @@ func (u *upstream) applyProofs(now monotime.Time) {
 // so it only extends an unbroken series of proofs. After a gap, a peer of the leader must confirm it in a barrier.
 // That barrier may take longer than a proof lasts, so it also confirms the series of claims during which it was sent.
 func (u *upstream) observeLiveLeader(now monotime.Time, answer *proof) {
-	bound := u.genesis.Scale(freshnessBound)
+	bound := u.freshnessBound
 	if !answer.isBarrier {
 		if answer.sentAt > u.liveClaims.GetExpiry()+bound {
 			u.liveClaimsSince = answer.sentAt

@@ -34,7 +34,7 @@ func (u *upstream) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
 // isPreferredSolo reports whether a leader without a quorum is the one to show. The choice is sticky,
 // so that two solo producers do not alternate.
 func (u *upstream) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
-	bound := u.genesis.Scale(freshnessBound)
+	bound := u.freshnessBound
 	current := &u.viewLeader
 	if now-u.liveProbedAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < u.replica.View().Final.Block {
 		return false
@@ -94,7 +94,7 @@ func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
 		}
 		return u.liveProducer
 	}
-	if solo := u.viewLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.genesis.Scale(freshnessBound) {
+	if solo := u.viewLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.freshnessBound {
 		return solo
 	}
 	return wire.NoProducer
@@ -125,6 +125,24 @@ func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {
 		if link := &u.producers[index]; u.isReachable(now, index) && link.leader == leader && (nextHop == wire.NoProducer || u.producers[nextHop].isLeaderIndirect) {
 			nextHop = index
 		}
+	}
+	return nextHop
+}
+
+func (l *producerLink) observePlannedHandover(probedAt monotime.Time, plan wire.PlannedHandover) {
+	l.handoverAt = 0
+	if plan.TimeLeft != 0 {
+		l.handoverAt = probedAt + monotime.FromMicroseconds(plan.TimeLeft)
+		l.successor = plan.Successor
+	}
+}
+
+// findPaymentHop returns the successor of leader if a payment would reach leader after its planned handover, and
+// otherwise nextHop. If the handover does not happen, the successor passes the payment on as any follower does.
+func (u *upstream) findPaymentHop(now monotime.Time, leader, nextHop uint8) uint8 {
+	link := &u.producers[nextHop]
+	if leader == nextHop && link.handoverAt != 0 && now >= link.handoverAt && u.isReachable(now, link.successor) {
+		return link.successor
 	}
 	return nextHop
 }

@@ -23,6 +23,9 @@ import (
 // eventRecorder is an upstreamOwner that records the events after which payments are sent again.
 type eventRecorder struct{ events []string }
 
+// freshnessBound is that of the default genesis.
+const freshnessBound = 250 * time.Millisecond
+
 func (r *eventRecorder) handleForwardingLoss(producer uint8) {
 	r.events = append(r.events, fmt.Sprintf("loss at %d", producer))
 }

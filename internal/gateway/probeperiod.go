@@ -16,9 +16,9 @@ const (
 	relaxedProbePeriod = 100 * time.Millisecond
 	// maxPromptRoundTrip is the greatest round trip of a link with relaxedProbePeriod.
 	maxPromptRoundTrip = 40 * time.Millisecond
-	// maxRelaxedQuorumAge is the greatest age of a quorum's proof that outlasts relaxedProbePeriod and a round trip. The
-	// next answer's age may be greater by the period of the producers' statuses.
-	maxRelaxedQuorumAge = freshnessBound - relaxedProbePeriod - maxPromptRoundTrip - leaderProbePeriod
+	// relaxedProofLifetime is how long a quorum's proof must still last to outlast relaxedProbePeriod and a round trip.
+	// The next answer's age may be greater by the period of the producers' statuses.
+	relaxedProofLifetime = relaxedProbePeriod + maxPromptRoundTrip + leaderProbePeriod
 )
 
 // probeTimer schedules the periodic probes of one link.
@@ -63,7 +63,7 @@ func (u *upstream) getProducerProbePeriod(now monotime.Time, index, nextHop uint
 		period = leaderProbePeriod
 	}
 	isInUse := u.owner.hasUnansweredPayments(index) || link.isOverloaded || index == nextHop && !u.owner.isIdle()
-	needsRenewal := index == nextHop && u.quorumAge > u.genesis.Scale(maxRelaxedQuorumAge)
+	needsRenewal := index == nextHop && u.quorumAge > u.freshnessBound-u.genesis.Scale(relaxedProofLifetime)
 	if hasPromptLeader && link.isPrompt() && link.leader == nextHop && !isInUse && !needsRenewal {
 		extension = relaxedProbePeriod - period
 	}

@@ -61,6 +61,7 @@ func (r *router) sendQueued(now monotime.Time) {
 	case isRouted:
 		r.routes.nextSubmitAt = now + routedSubmitSpacing
 	case nextHop != wire.NoProducer:
+		nextHop = r.upstream.findPaymentHop(now, leader, nextHop)
 	case r.upstream.isDelegating(now):
 		// With no leader recorded, the payments are sent again to whichever producer takes over.
 		leader, nextHop = wire.NoProducer, uint8(r.id.Index)

@@ -39,6 +39,10 @@ type producerLink struct {
 	leader                                       uint8
 	isOverloaded, isDelegating, isLeaderIndirect bool
 	holder                                       holderTracker
+	// A payment that is sent from handoverAt on reaches the producer after its planned handover to successor.
+	// handoverAt is 0 if it plans none.
+	handoverAt monotime.Time
+	successor  uint8
 }
 
 type brokerLink struct {
@@ -76,6 +80,8 @@ type upstream struct {
 	// keyDigest is the wire.Probe.KeyDigest of the final view.
 	keyDigest common.Hash
 	owner     upstreamOwner
+	// freshnessBound is Proofs.FreshnessBound, and the bound of all breakers.
+	freshnessBound time.Duration
 
 	producers  [membership.IndexLimit]producerLink
 	brokers    []brokerLink
@@ -120,7 +126,8 @@ type upstream struct {
 }
 
 func newUpstream(node *localNode, owner upstreamOwner) *upstream {
-	u, bound := &upstream{localNode: node, owner: owner}, node.genesis.Scale(freshnessBound)
+	bound := chain.Schedule{Genesis: node.genesis}.GetFreshnessBound(0)
+	u := &upstream{localNode: node, owner: owner, freshnessBound: bound}
 	u.liveLeader, u.anyLeader, u.liveClaims = breaker.New(bound, 1), breaker.New(bound, 1), breaker.New(bound, 1)
 	u.viewLeader.producer = wire.NoProducer
 	for index := range u.producers {
@@ -266,6 +273,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 		link.reportedAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		link.periodExtension, link.isLeaderIndirect = 0, report.IsLeaderIndirect
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
+		link.observePlannedHandover(sentAt, report.NextHandover)
 		u.observeDelegation(link, report.Delegating)
 		link.holder.observeReport(storageReport{report.Stored, sentAt})
 	}
@@ -290,7 +298,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 	case u.isCurrentLiveLeader(heartbeat):
 		u.liveProducer, u.liveAt, u.liveProbedAt = heartbeat.Producer, now, max(u.liveProbedAt, sentAt)
 		u.owner.handleLiveAnswer(sentAt)
-		if bound := u.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.viewLeader.isLive && now-u.viewLeader.seenAt < bound {
+		if bound := u.freshnessBound; now-u.liveProbedAt >= bound && !u.viewLeader.isLive && now-u.viewLeader.seenAt < bound {
 			// The leader may have stopped since, and the solo leader answers promptly.
 			return
 		}

@@ -155,6 +155,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 	}
 	leader, nextHop := m.rotation.GetLeader(now)
 	isOverloaded := leader == m.index && m.sequencer.IsOverloaded()
+	nextHandover := m.rotation.PlanHandover(now)
 	var heartbeat *wire.Heartbeat
 	for index := range m.clients.probes {
 		if probe := &m.clients.probes[index]; probe.sealedHeight == 0 {
@@ -175,6 +176,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: m.environment.IsVerifierOverloaded(probe.from.Node) || isOverloaded,
 			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegates(now) != nil,
 			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(), IsLeaderIndirect: nextHop != leader,
+			NextHandover: nextHandover.CountFromEarlier(now - probe.arrivedAt),
 		})
 		return true
 	})

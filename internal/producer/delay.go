@@ -71,6 +71,5 @@ func (m *Machine) measureQueueDelay(now monotime.Time) time.Duration {
 
 // IsOnProbation reports whether the producer follows and is unfit to lead. Its route is then the gateways' last choice.
 func (m *Machine) IsOnProbation() bool {
-	monitor := m.rotation.GetFitness()
-	return !monitor.IsFit() && m.rotation.Role() == rotation.RoleFollower
+	return m.rotation.IsOnProbation() && m.rotation.Role() == rotation.RoleFollower
 }

@@ -41,6 +41,9 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 		m.delegateRequests(now)
 		return
 	}
+	if m.rotation.IsAboutToLead(now) {
+		return
+	}
 	// Consecutive nonces of a sender may all have different origins, so each origin has a Submit of its own.
 	var pending []pendingSubmit
 	for sentBytes := 0; sentBytes < maxForwardBytesPerStep; {

@@ -133,6 +133,8 @@ type Machine struct {
 	isSequencing bool
 	// publishedSeal ends the argument of the last PublishBlock.
 	publishedSeal *chain.Entry
+	// settingsBlock is the block whose settings applyDistanceSettings has applied.
+	settingsBlock uint64
 	// cutAt is when the last batch was cut.
 	cutAt monotime.Time
 	// executedCount is the number of payments that this process has executed as a leader.
@@ -242,6 +244,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.rotation.ObserveDelay(now, m.measureDelay(now))
 	m.recentBlocks.expire(now, m.genesis.Scale(recentBlockPeriod))
 	m.finalize(now)
+	m.applyDistanceSettings()
 	m.connectDetached(now)
 	m.pruneArchived()
 	for range maxActionsPerStep {

@@ -24,7 +24,7 @@ func (m *Machine) stepSequencer(now monotime.Time) {
 		return
 	}
 	m.emitBuiltBatches(now)
-	if !m.isBatchDue(now) && !m.isFullBatchDue() {
+	if (!m.isBatchDue(now) || m.isDeferringPayments(now)) && !m.isFullBatchDue() {
 		return
 	}
 	if m.sequencer.CountQueued() >= m.getLongBatchLength() && m.sequencer.CanExecute() {
@@ -42,6 +42,12 @@ func (m *Machine) stepSequencer(now monotime.Time) {
 	m.emitNotices(now)
 }
 
+// isDeferringPayments reports whether the queued payments wait for the next block, in which they get a preconfirmation.
+func (m *Machine) isDeferringPayments(now monotime.Time) bool {
+	isFull := m.sequencer.CountQueued() >= sequencer.MaxBatchRequestCount
+	return m.rotation.IsPastCutoff(now) && !isFull && m.log.IsPreconfirming(now)
+}
+
 // isFullBatchDue reports whether a full batch may be executed during a write. The entries for one more write may wait
 // for the disk.
 func (m *Machine) isFullBatchDue() bool {
@@ -57,7 +63,7 @@ func (m *Machine) finishBlock(now monotime.Time) {
 	}
 	m.emitAllBatches(now)
 	for range maxBatchesPerStep {
-		if !m.executeBatch(now) {
+		if m.isDeferringPayments(now) || !m.executeBatch(now) {
 			break
 		}
 		m.emitAllBatches(now)

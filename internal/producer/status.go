@@ -8,6 +8,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/producer/logclient"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 )
 
@@ -29,6 +30,7 @@ type Status struct {
 	Leader                uint8
 	IsVoter, IsLive       bool
 	NeedsDiskConfirmation bool
+	IsFit                 bool
 	// Impairment says why no vote of this producer can reach a peer, or is empty.
 	Impairment             string
 	State                  rotation.State
@@ -57,7 +59,7 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 		DiskLatency: m.storage.queue.GetLatency(now), UnfinalizedBytes: m.chain.TailBytes(),
 		UnresolvedBatchCount: m.storage.abandonedCount - m.environment.GetResubmittedCount(),
 		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.VerdictCounts(),
-		Impairment: m.describeImpairment(now),
+		Impairment: m.describeImpairment(now), IsFit: m.rotation.GetFitness() == wire.FitnessFit,
 	}
 }
 

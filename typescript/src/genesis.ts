@@ -35,6 +35,8 @@ export const decodeInteger: Decoder<number> = (value, field) =>
 const decodeAmount: Decoder<bigint> = (value, field) =>
   typeof value === "string" && /^(\d{1,78}|0x[0-9a-fA-F]{1,64})$/.test(value) ? BigInt(value) : BigInt(decodeInteger(value, field));
 
+const decodePriorities = createArrayDecoder(decodeInteger, minProducerCount, maxProducerCount);
+
 const decodeGenesis = createStrictObjectDecoder({
   formatVersion: createLiteralDecoder(1, 2),
   chainId: decodeInteger,
@@ -55,6 +57,8 @@ const decodeGenesis = createStrictObjectDecoder({
   exactBlooms: (value, field) =>
     value === undefined || typeof value === "boolean" ? value === true : failDecoding(value, field, "true or false"),
   minimumBalance: (value, field) => (value === undefined ? undefined : decodeAmount(value, field)),
+  maxRoundTripMilliseconds: (value, field) => (value === undefined ? 0 : decodeInteger(value, field)),
+  leaderPriorities: (value, field) => (value === undefined ? undefined : decodePriorities(value, field)),
 });
 
 /** Returns the RLP content of an integer: big-endian, and empty for 0. */
@@ -63,10 +67,11 @@ export function encodeInteger(value: number | bigint): Hex {
 }
 
 /** Returns the RLP content of the optional fields, up to the last one that is set. */
-function encodeOptionalFields(file: ReturnType<typeof decodeGenesis>): Hex[] {
-  const fields = [
+function encodeOptionalFields(file: ReturnType<typeof decodeGenesis>): (Hex | Hex[])[] {
+  const fields: (Hex | Hex[])[] = [
     encodeInteger(file.protocolVersion ?? 0), file.authority, encodeInteger(Number(file.exactBlooms)),
-    encodeInteger(file.minimumBalance ?? 0),
+    encodeInteger(file.minimumBalance ?? 0), encodeInteger(file.maxRoundTripMilliseconds),
+    file.leaderPriorities?.map(encodeInteger) ?? "0x",
   ];
   while (fields.at(-1) === "0x" || fields.at(-1) === zeroAddress) {
     fields.pop();

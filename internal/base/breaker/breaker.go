@@ -25,6 +25,9 @@ func New(bound time.Duration, requiredRun int) Breaker {
 	return Breaker{bound: bound, requiredRun: requiredRun}
 }
 
+// SetBound replaces the bound, also for the progress that has been observed.
+func (b *Breaker) SetBound(bound time.Duration) { b.bound = bound }
+
 // Observe records verified evidence, received at now, that the node was current at provenAt.
 // Evidence that is no newer than earlier evidence is not progress.
 func (b *Breaker) Observe(now, provenAt monotime.Time) {

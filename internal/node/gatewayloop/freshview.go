@@ -13,10 +13,8 @@ import (
 
 // These scale with the interval.
 const (
-	// freshViewTimeout is how long after its arrival a read waits for a fresh view. One that was
-	// delayed by something else still gets minViewTimeout.
-	freshViewTimeout = 500 * time.Millisecond
-	minViewTimeout   = 250 * time.Millisecond
+	// minViewTimeout is the wait for a fresh view of a read that was delayed by something else.
+	minViewTimeout = 250 * time.Millisecond
 	// probeTimeout is the bound of chainview.WaitForProbe.
 	probeTimeout = 100 * time.Millisecond
 )
@@ -79,7 +77,7 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 				return errHeightUnknown
 			}
 			return nil
-		case !isForwarded && now >= arrivedAt+maxPairingGap+f.Genesis.Scale(freshViewTimeout):
+		case !isForwarded && now >= arrivedAt+maxPairingGap+b.getFreshViewTimeout():
 			// A send waits as long as a read to be forwarded.
 			return err
 		}
@@ -91,10 +89,16 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 	return err
 }
 
-// getRemainingWait returns what is left of freshViewTimeout for a read that arrived at arrivedAt.
+// getFreshViewTimeout returns how long after its arrival a read waits for a fresh view. A barrier takes two round trips.
+func (b *backend) getFreshViewTimeout() time.Duration {
+	proofs, _ := b.follower.proofs.Get()
+	return 2 * max(proofs.FreshnessBound, b.follower.Genesis.Scale(minViewTimeout))
+}
+
+// getRemainingWait returns what is left of getFreshViewTimeout for a read that arrived at arrivedAt.
 func (b *backend) getRemainingWait(arrivedAt monotime.Time) time.Duration {
 	f := b.follower
-	return max(arrivedAt+f.Genesis.Scale(freshViewTimeout)-f.Clock.Now(), f.Genesis.Scale(minViewTimeout))
+	return max(arrivedAt+b.getFreshViewTimeout()-f.Clock.Now(), f.Genesis.Scale(minViewTimeout))
 }
 
 func (b *backend) getArrivalTime(request chainview.Request) monotime.Time {
@@ -156,7 +160,7 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 			}
 			// The read has spent part of its wait on a barrier, and a leader or its successor is still in reach. During a handover, ForwardingUntil is the time of the gateway's last step.
 			isWaitExtended = true
-			timer.Reset(f.Genesis.Scale(freshViewTimeout))
+			timer.Reset(b.getFreshViewTimeout())
 		}
 	}
 	return nil

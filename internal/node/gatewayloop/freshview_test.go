@@ -22,6 +22,9 @@ import (
 )
 
 // newUnstartedBackend returns the backend of a follower without a machine, whose view and proofs the test publishes.
+// freshViewTimeout is that of the default genesis.
+const freshViewTimeout = 500 * time.Millisecond
+
 func newUnstartedBackend(network *chainfixture.Network) *backend {
 	p := &shell.Process{Clock: eventloop.NewClock(), Logger: slog.New(slog.DiscardHandler)}
 	p.Node = &config.Node{Genesis: network.Genesis}

@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 )
-
-// progressBound is the bound of the gateways' and producers' breakers. It scales with the interval.
-const progressBound = 250 * time.Millisecond
 
 // Severity selects the color of a state.
 type Severity string

@@ -49,6 +49,8 @@ type Link struct {
 	leastClockOffset time.Duration
 	// roundTrip includes the wait of an echo for the peer's next status.
 	roundTrip time.Duration
+	// netRoundTrip is that of the newest status, without that wait.
+	netRoundTrip time.Duration
 }
 
 // GetLastArrival returns when the newest admitted status arrived.
@@ -59,6 +61,14 @@ func (l *Link) GetReachableSince() monotime.Time { return l.reachableSince }
 
 // GetRoundTrip returns the newest round trip, which includes the wait of an echo for the peer's next status.
 func (l *Link) GetRoundTrip() time.Duration { return l.roundTrip }
+
+// GetNetRoundTrip returns the newest round trip, less the time for which the peer held the echo.
+func (l *Link) GetNetRoundTrip() time.Duration { return l.netRoundTrip }
+
+// RecordEcho records a status that echoes the local time echoedAt, which had arrived at the peer echoDelay earlier.
+func (l *Link) RecordEcho(now, echoedAt monotime.Time, echoDelay time.Duration) {
+	l.netRoundTrip = max(0, now-echoedAt-echoDelay)
+}
 
 // GetUnqueuedArrival returns when the newest admitted status, sent at peerClock, would have arrived without queueing.
 func (l *Link) GetUnqueuedArrival(peerClock monotime.Time) monotime.Time {

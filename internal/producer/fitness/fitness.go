@@ -1,4 +1,5 @@
-// Package fitness decides whether a producer is fit to lead, from how long its work waits compared with its peers'.
+// Package fitness decides whether a producer is fit to lead, from the latency that it would add to a payment
+// compared with its peers: the wait of its work, and its round trip to a quorum.
 //
 // A wrong verdict costs a handover or a slow turn. It affects neither safety nor the seal deadline, and an unfit
 // producer still votes, and leads if no other can.
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // The durations are for a block interval of 1 s, and scale with it.
@@ -19,9 +21,12 @@ const (
 	// meanWindow is the time constant of the mean delay, and leadWindow that of the decay of the mean at the end of a turn.
 	meanWindow = 250 * time.Millisecond
 	leadWindow = 8 * time.Second
-	// A producer is slow while its mean delay exceeds both minSlowDelay and slowFactor times the reference.
+	// A producer is slow while its latency exceeds both minSlowDelay and slowFactor times the reference.
 	minSlowDelay = 10 * time.Millisecond
 	slowFactor   = 3
+	// roundTripAllowance is the excess over the peers' round trip that does not count as latency. A payment takes that
+	// excess twice, so with minSlowDelay it stays within 80 ms.
+	roundTripAllowance = 30 * time.Millisecond
 	// minSlowDuration is how long a producer must be slow to become unfit. One stall of 80 ms does not suffice.
 	minSlowDuration = 125 * time.Millisecond
 	// The first probation lasts minProbation. Each one doubles the next, up to maxProbation.
@@ -34,18 +39,21 @@ const (
 // Monitor holds one producer's verdict on itself.
 //
 //  1. The owner reports the age of its oldest unfinished work. The monitor keeps a time-weighted mean of that delay.
-//  2. A producer that is slow becomes unfit. The reference is the delay of a quorum of its peers, so a load or a disk
-//     that slows a majority alike makes none unfit.
+//  2. Its latency is that mean, plus the excess of its round trip to a quorum over that of its peers. A producer that is
+//     slow becomes unfit. The reference is a quorum of its peers, so a load, a disk or a distance that slows a majority
+//     alike makes none unfit.
 //  3. A leader has more work than a follower. So a producer goes on reporting the delay of its last turn, and a
 //     successor that is just as slow under the same load keeps the lead.
-//  4. An unfit producer is fit again after a probation, which elapses only while its delay is under half of the limit.
+//  4. An unfit producer is fit again after a probation, which elapses only while its latency is under half of the limit.
 type Monitor struct {
 	interval   time.Duration
 	observedAt monotime.Time
 	// meanDelay is the current mean, and leadDelay the decayed mean of the last moment as the leader.
 	meanDelay, leadDelay time.Duration
-	// slowDuration is for how long meanDelay has exceeded its limit.
+	// slowDuration is for how long the latency has exceeded its limit.
 	slowDuration time.Duration
+	// isSlow is set from the verdict until the latency is within its limit.
+	isSlow bool
 	// probation is the remainder of the current probation, or 0 for a fit producer.
 	probation, nextProbation time.Duration
 }
@@ -57,7 +65,9 @@ type Observation struct {
 	// Reference is the greatest GetReportedDelay in the fastest quorum of peers. It counts only if HasReference is set.
 	Reference    time.Duration
 	HasReference bool
-	IsLeading    bool
+	// RoundTrip is that to the nearest quorum, and ReferenceRoundTrip the greatest in the nearest quorum of peers.
+	RoundTrip, ReferenceRoundTrip time.Duration
+	IsLeading                     bool
 }
 
 // New returns the monitor of a fit producer of a chain with that block interval.
@@ -90,17 +100,24 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 	}
 
 	limit := max(m.scale(minSlowDelay), slowFactor*observation.Reference)
-	if m.slowDuration += elapsed; !observation.HasReference || m.meanDelay <= limit {
+	distance := max(0, observation.RoundTrip-observation.ReferenceRoundTrip-m.scale(roundTripAllowance))
+	latency := m.meanDelay + distance
+	m.slowDuration += elapsed
+	if !observation.HasReference || latency <= limit {
 		m.slowDuration = 0
+		m.isSlow = false
 	}
+	// When all links slow down together, the peers' reports of that take half a round trip to arrive.
+	hasLasted := m.slowDuration >= m.scale(minSlowDuration)+distance/2
 	// The mean of a new leader includes its waits for the previous one's entries, which ended with the handover.
-	isSlow := m.slowDuration >= m.scale(minSlowDuration) && (!observation.IsLeading || observation.Delay > limit)
+	isSlow := hasLasted && (!observation.IsLeading || observation.Delay+distance > limit)
+	m.isSlow = m.isSlow || isSlow
 	switch {
 	case m.IsFit() && isSlow:
 		m.probation, m.nextProbation = m.nextProbation, min(2*m.nextProbation, m.scale(maxProbation))
 	case m.IsFit():
 		m.nextProbation = max(m.nextProbation-elapsed/probationDecayDivisor, m.scale(minProbation))
-	case m.meanDelay <= limit/2:
+	case latency <= limit/2:
 		m.probation = max(m.probation-elapsed, 0)
 	case isSlow:
 		// A producer that flaps must not collect its probation in the gaps.
@@ -110,6 +127,18 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 
 // IsFit reports whether the producer should take its turns.
 func (m *Monitor) IsFit() bool { return m.probation == 0 }
+
+// GetVerdict returns the fitness that the producer reports.
+func (m *Monitor) GetVerdict() wire.Fitness {
+	switch {
+	case m.IsFit():
+		return wire.FitnessFit
+	case m.isSlow:
+		return wire.FitnessSlow
+	default:
+		return wire.FitnessProbation
+	}
+}
 
 // GetMeanDelay returns the current mean of the observed delays.
 func (m *Monitor) GetMeanDelay() time.Duration { return m.meanDelay }

@@ -23,8 +23,6 @@ import (
 const (
 	// activeGatewayCount is the number of gateways that carry the appends: a primary, and one for hedging.
 	activeGatewayCount = 2
-	// progressBound is the age of proven progress at which a breaker opens.
-	progressBound = 250 * time.Millisecond
 	// closingRunLength is the number of consecutive proofs that close a gateway's breaker.
 	closingRunLength = 2
 	// readPeriod is the time between reads of an active gateway, and followPeriod that while the producer
@@ -37,7 +35,8 @@ const (
 	followerUnansweredPeriod = 600 * time.Millisecond
 	// silentPeriod replaces all of these while nothing arrives from the gateway.
 	silentPeriod = time.Second
-	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration.
+	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration and two
+	// round trips.
 	surveyPeriod   = 10 * time.Second
 	surveyDuration = 200 * time.Millisecond
 	// A healthy gateway is replaced for a gain of minRoundTripGain and a quarter. Across sites, a local
@@ -83,8 +82,10 @@ type Options struct {
 // Client is one producer's writer and reader of the log.
 type Client struct {
 	Options
-	gateways []*gateway
-	surveyAt monotime.Time
+	// progressBound is the age of proven progress at which a breaker opens.
+	progressBound time.Duration
+	gateways      []*gateway
+	surveyAt      monotime.Time
 	// surveyedRoundTrip is the least round trip of an active gateway at surveyAt.
 	surveyedRoundTrip time.Duration
 	writer            writer
@@ -97,12 +98,22 @@ type Client struct {
 // New returns a client that knows no gateway yet.
 func New(options Options) *Client {
 	brokerCount := len(options.Genesis.BrokerKeys)
+	bound := chain.Schedule{Genesis: options.Genesis}.GetFreshnessBound(0)
 	return &Client{
-		Options: options,
-		writer:  writer{breaker: breaker.New(options.Genesis.Scale(progressBound), 1), acked: make([]chain.Position, brokerCount)},
-		reader:  reader{views: make([]brokerView, brokerCount)},
-		proofs:  newProofRelay(&options),
-		acks:    certifier{waiting: make([][]chain.BrokerAck, brokerCount)},
+		Options: options, progressBound: bound,
+		writer: writer{breaker: breaker.New(bound, 1), acked: make([]chain.Position, brokerCount)},
+		reader: reader{views: make([]brokerView, brokerCount)},
+		proofs: newProofRelay(&options),
+		acks:   certifier{waiting: make([][]chain.BrokerAck, brokerCount)},
+	}
+}
+
+// SetProgressBound replaces the bound of all breakers.
+func (c *Client) SetProgressBound(bound time.Duration) {
+	c.progressBound = bound
+	c.writer.breaker.SetBound(bound)
+	for _, g := range c.gateways {
+		g.breaker.SetBound(bound)
 	}
 }
 
@@ -110,7 +121,7 @@ func New(options Options) *Client {
 func (c *Client) ObserveGateway(now monotime.Time, node wire.NodeID) {
 	known := c.findGateway(node)
 	if known == nil {
-		known = &gateway{address: wire.Address{Node: node, Lane: wire.LaneLog}, breaker: breaker.New(c.Genesis.Scale(progressBound), closingRunLength)}
+		known = &gateway{address: wire.Address{Node: node, Lane: wire.LaneLog}, breaker: breaker.New(c.progressBound, closingRunLength)}
 		c.gateways = append(c.gateways, known)
 	}
 	known.heardAt = now
@@ -135,19 +146,20 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	if roundTrip := c.GetLeastRoundTrip(); now-c.surveyAt > surveyPeriod || isMuchShorter(c.surveyedRoundTrip, roundTrip) {
 		c.surveyAt, c.surveyedRoundTrip = now, roundTrip
 	}
+	isSurveying := now-c.surveyAt < c.Genesis.Scale(surveyDuration)+2*min(c.surveyedRoundTrip, c.progressBound)
 	for _, g := range c.gateways {
 		period := readPeriod
 		switch {
-		case now-g.getLastContactTime() > c.Genesis.Scale(progressBound):
+		case now-g.getLastContactTime() > c.progressBound:
 			// A gateway probes each producer several times in that time, so its link is stalled. The reads would queue
 			// there, and every broker would sign them all at once when it resumes.
 			period = silentPeriod
 		case g.isActive && needsLog:
 			period = followPeriod
 		case g.isActive:
-		case !isSearching && now-c.surveyAt >= c.Genesis.Scale(surveyDuration):
+		case !isSearching && !isSurveying:
 			continue
-		case g.readAt > g.breaker.GetProgressTime():
+		case g.readAt > g.breaker.GetProgressTime() && !c.needsOverlappingReads(now, g):
 			// Each read costs every broker a signature. Slow brokers must not get more of them for being slow.
 			period = unansweredPeriod
 			if tip == nil && !needsLog {
@@ -156,7 +168,11 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 		default:
 			period = searchPeriod
 		}
-		if now-g.readAt >= c.Genesis.Scale(period) {
+		period = c.Genesis.Scale(period)
+		if c.needsOverlappingReads(now, g) {
+			period = min(period, max((c.progressBound-g.roundTrip)/2, c.Genesis.Scale(followPeriod)))
+		}
+		if now-g.readAt >= period {
 			c.sendRead(now, g)
 		}
 	}
@@ -167,6 +183,12 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	if needsLog {
 		c.reader.fetcher.Step(now, c.Tree, c.Sender, func() (entrytree.Attempt, bool) { return c.selectFetch(now) })
 	}
+}
+
+// needsOverlappingReads reports whether g has a current proof, which the answer to a read that is sent after the
+// previous answer would renew too late.
+func (c *Client) needsOverlappingReads(now monotime.Time, g *gateway) bool {
+	return g.roundTrip > c.progressBound/3 && g.breaker.GetProgressAge(now) <= c.progressBound
 }
 
 // selectGateways replaces unhealthy active gateways, and reports whether a replacement is still sought.
@@ -234,7 +256,7 @@ func (c *Client) isHealthy(now monotime.Time, g *gateway) bool {
 	if !c.isStalled(now) {
 		return true
 	}
-	return g.breaker.GetProgressTime() > c.writer.awaitedAt && (!g.isActive || now-c.writer.activatedAt < c.Genesis.Scale(progressBound))
+	return g.breaker.GetProgressTime() > c.writer.awaitedAt && (!g.isActive || now-c.writer.activatedAt < c.progressBound)
 }
 
 // compareGateways returns a negative value if first is the better gateway.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxPendingReadCount is the number of nonces per gateway that can still be answered.
-	maxPendingReadCount = 16
+	maxPendingReadCount = 24
 	// fetchTimeout is the wait for entries from one broker. It scales with the interval.
 	fetchTimeout = 40 * time.Millisecond
 )
@@ -143,10 +143,10 @@ func (c *Client) EstimateUnixTime(now monotime.Time) uint64 {
 
 // GetEvidence returns the view of the log for the gate. The result is valid until the next call of any method.
 func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
-	c.reader.evidence.IsFresh = now-c.reader.provenAt <= c.Genesis.Scale(progressBound)
+	c.reader.evidence.IsFresh = now-c.reader.provenAt <= c.progressBound
 	c.reader.evidence.Tip = chain.Position{}
 	for index := range c.reader.views {
-		if view := &c.reader.views[index]; now-view.sentAt <= c.Genesis.Scale(progressBound) {
+		if view := &c.reader.views[index]; now-view.sentAt <= c.progressBound {
 			c.reader.evidence.Tip = chain.MaxPosition(c.reader.evidence.Tip, view.tip)
 		}
 	}
@@ -163,7 +163,7 @@ func (c *Client) selectFetch(now monotime.Time) (entrytree.Attempt, bool) {
 		r.nextBroker++
 		broker := r.nextBroker % len(r.views)
 		view := &r.views[broker]
-		if now-view.sentAt > c.Genesis.Scale(progressBound) {
+		if now-view.sentAt > c.progressBound {
 			continue
 		}
 		for index, tip := range view.tips {

@@ -25,8 +25,9 @@ const (
 // writer tracks the progress of the appends. After an outage it resumes from the start of the open
 // block, so the recovery time does not depend on the length of the outage.
 type writer struct {
-	// breaker sees progress when a majority has acknowledged the awaited entry, dated by awaitedAt.
+	// breaker sees progress up to the time of the oldest entry that a majority has not acknowledged.
 	breaker breaker.Breaker
+	sent    sendTimes
 	// acked holds each broker's newest acknowledged position.
 	acked []chain.Position
 	// awaited is the sequence number of the oldest entry that is timed, or 0 if all are acknowledged.
@@ -144,12 +145,12 @@ func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 	}
 	if tip == nil || acked == tip.Sequence {
 		w.awaited, w.resumeAfter, w.mustResend = 0, 0, false
+		w.sent = w.sent[:0]
 		w.breaker.Observe(now, now)
 		return
 	}
-	if w.awaited != 0 && acked >= w.awaited {
-		w.breaker.Observe(now, w.awaitedAt)
-	}
+	w.sent.record(now, tip.Sequence, c.progressBound)
+	w.breaker.Observe(now, w.sent.dropAcknowledged(acked))
 	if acked >= w.awaited || w.awaited > tip.Sequence {
 		w.awaited, w.awaitedAt = tip.Sequence, now
 	}
@@ -162,7 +163,7 @@ func (c *Client) getStallTimeout() time.Duration {
 	timeout := c.Genesis.Scale(stallTimeout)
 	for _, g := range c.gateways {
 		if g.isActive {
-			timeout = max(timeout, min(2*g.roundTrip, c.Genesis.Scale(progressBound)))
+			timeout = max(timeout, min(2*g.roundTrip, c.progressBound))
 		}
 	}
 	return timeout
@@ -181,7 +182,7 @@ func (w *writer) hasWaited(now monotime.Time, timeout time.Duration) bool {
 func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
 	w := &c.writer
 	// The pause between rounds grows with the stall, so that resending cannot sustain an overload.
-	pause := min(now-w.awaitedAt, 2*c.Genesis.Scale(progressBound)) / 2
+	pause := min(now-w.awaitedAt, 2*c.progressBound) / 2
 	isDue := w.mustResend || c.isStalled(now) && now-w.resentAt > max(pause, c.getStallTimeout())
 	if !isDue || !c.hasClosedGateway(now) || c.isBlockRefused(tip.Block) {
 		return

@@ -9,6 +9,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
+// progressBound is that of the default genesis.
+const progressBound = 250 * time.Millisecond
+
 func TestStalledWriterResendsOnlyUnacknowledgedEntriesOfTheOpenBlock(t *testing.T) {
 	l := newTestLog()
 	l.appendBatch(1)

@@ -33,7 +33,7 @@ func (m *Machine) isCopyingLongerSoloChain(now monotime.Time, p *tracker.Peer) b
 }
 
 func (m *Machine) getTakeoverTime(now monotime.Time) monotime.Time {
-	return m.election.GetTakeoverTime(now, m.getNextTurnOwner(), m.fitness.IsFit())
+	return m.election.GetTakeoverTime(now, m.getNextTurnOwner(), m.getRank(now))
 }
 
 // isProposalDue reports whether to ask for promises.

@@ -1,13 +1,13 @@
 package rotation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // replicationLag times one committed position at a time, from when this producer heard of it until it is on its disk.
@@ -34,30 +34,85 @@ func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
 		// Another follower may report a commit before the entry has crossed a slow link, which the succession judges.
 		observation.Delay = max(delay, lag-m.peers.Detector.EstimateTransit(&leader.Link))
 	}
-	observation.Reference, observation.HasReference = m.getReferenceDelay(now)
+	// The reference is the fastest quorum without this producer, so a slow minority does not excuse its own members.
+	quorumSize := m.members.QuorumSize()
+	observation.Reference, observation.HasReference = m.peers.GetQuorumValue(now, quorumSize, getReportedDelay)
+	observation.ReferenceRoundTrip, _ = m.peers.GetQuorumValue(now, quorumSize, getReportedRoundTrip)
+	observation.RoundTrip = m.getQuorumRoundTrip(now)
 	wasFit := m.fitness.IsFit()
 	m.fitness.Observe(now, observation)
+	if m.Role() == RoleLeader {
+		m.relays.update(now)
+	}
 	if m.fitness.IsFit() != wasFit {
 		m.logger.Info("fitness to lead changed",
-			"fit", !wasFit, "mean_delay", m.fitness.GetMeanDelay(), "peer_delay", observation.Reference)
+			"fit", !wasFit, "mean_delay", m.fitness.GetMeanDelay(), "peer_delay", observation.Reference,
+			"round_trip", observation.RoundTrip, "peer_round_trip", observation.ReferenceRoundTrip)
 	}
 }
 
-// GetFitness returns a copy of the monitor of this producer's fitness to lead.
-func (m *Machine) GetFitness() fitness.Monitor { return m.fitness }
+func getReportedDelay(p *tracker.Peer) time.Duration {
+	return monotime.FromMicroseconds(p.Status.Delay)
+}
 
-// getReferenceDelay returns the delay of the fastest quorum without this producer, or of all peers in reach if they are
-// fewer. So a slow minority does not excuse its own members.
-func (m *Machine) getReferenceDelay(now monotime.Time) (_ time.Duration, hasPeer bool) {
-	delays := make([]time.Duration, 0, membership.MaxSize)
-	for _, p := range m.peers.List() {
-		if m.peers.IsResponsiveVoter(now, p) {
-			delays = append(delays, monotime.FromMicroseconds(p.Status.Delay))
-		}
+func getReportedRoundTrip(p *tracker.Peer) time.Duration {
+	return monotime.FromMicroseconds(p.Status.QuorumRoundTrip)
+}
+
+func getNetRoundTrip(p *tracker.Peer) time.Duration { return p.Link.GetNetRoundTrip() }
+
+// getQuorumRoundTrip returns the round trip to the nearest peers that complete a quorum, or 0 if none is in reach.
+func (m *Machine) getQuorumRoundTrip(now monotime.Time) time.Duration {
+	roundTrip, _ := m.peers.GetQuorumValue(now, m.members.QuorumSize()-1, getNetRoundTrip)
+	return roundTrip
+}
+
+// IsOnProbation reports whether the producer has recently been much slower than its peers.
+func (m *Machine) IsOnProbation() bool { return !m.fitness.IsFit() }
+
+// ApplySchedule takes the maximum round trip and this producer's leader priority from the settings of block.
+func (m *Machine) ApplySchedule(schedule chain.Schedule, block uint64) {
+	m.timeouts.ApplySchedule(schedule, block)
+	m.leaderPriority = schedule.GetLeaderPriority(m.index, block)
+}
+
+// GetFitness returns the verdict of the monitor. A producer that no gateway reaches would preconfirm nothing, so it is
+// slow too. That causes no probation, through which the gateways would decide who leads after they have recovered.
+func (m *Machine) GetFitness() wire.Fitness {
+	if m.relays.isRelayed {
+		return wire.FitnessSlow
 	}
-	if len(delays) == 0 {
-		return 0, false
+	return m.fitness.GetVerdict()
+}
+
+// getRank returns this producer's rank. Its peers count it as failed once its disk has, so it then ranks as resigned.
+func (m *Machine) getRank(now monotime.Time) tracker.Rank {
+	return tracker.NewRank(m.isResigned || m.peers.HasSlowOwnDisk(now), m.GetFitness(), m.leaderPriority)
+}
+
+// rankSuccessor returns the rank of p, which is that of a probation if this leader has measured what p cannot have
+// reported yet: a slow link delays the verdict too, and only a leader learns that the gateways do not reach it.
+func (m *Machine) rankSuccessor(now monotime.Time, p *tracker.Peer) tracker.Rank {
+	isDoubtful := p.Link.GetNetRoundTrip()-m.getQuorumRoundTrip(now) > m.timeouts.MaxHandoverDetour
+	if m.relays.isRelayed {
+		isDoubtful = !m.relays.isRelay(now, p.Index)
 	}
-	slices.Sort(delays)
-	return delays[min(len(delays), m.members.QuorumSize())-1], true
+	verdict := p.Status.Fitness
+	if isDoubtful {
+		verdict = max(verdict, wire.FitnessProbation)
+	}
+	return tracker.NewRank(p.Status.Resigned, verdict, p.Status.LeaderPriority)
+}
+
+func (m *Machine) describeEarlyHandover(now monotime.Time) string {
+	switch {
+	case m.isResigned || m.peers.HasSlowOwnDisk(now):
+		return "shutting down or the disk is slow"
+	case m.relays.isRelayed:
+		return "the gateways reach only a peer"
+	case !m.fitness.IsFit():
+		return "this producer is much slower than its peers"
+	default:
+		return "a peer has a greater leader priority"
+	}
 }

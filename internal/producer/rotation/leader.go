@@ -4,16 +4,17 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/gate"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/election"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 )
 
 // stepLeader is the step of a quorum leader.
 func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 	m.observeGreatestHeights()
 	m.observeSealTimes(now)
-	successor, reason := m.succession.SelectEarly(now, m.getLeaderTip(), m.isResigned, m.fitness.IsFit())
+	successor := m.findSuccessor(now, m.index)
 	switch {
 	case successor != nil:
-		m.handOver(now, successor.Index, reason)
+		m.handOver(now, successor.Index, m.describeEarlyHandover(now))
 	case m.IsLive(now) && m.election.HasLockedOutFollower(now):
 		m.handOver(now, m.index, "a follower has promised a greater epoch")
 	case now-m.lease.GetAckTime() > m.peers.Detector.GetTimeout()+m.timeouts.StepDownGrace:
@@ -98,7 +99,7 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 	if m.Role() != RoleLeader || m.isNewHeightOverdue(now) {
 		return
 	}
-	if successor := m.succession.FindAtTurnEnd(now, m.getLeaderTip(), m.getNextTurnOwner()); successor != nil {
+	if successor := m.findSuccessor(now, m.getNextTurnOwner()); successor != nil {
 		m.handOver(now, successor.Index, "the turn ended")
 	}
 }
@@ -107,8 +108,10 @@ func (m *Machine) handOver(now monotime.Time, successor uint8, reason string) {
 	m.finality.RecordVote(m.election.HandOver(now, successor, m.getKnownEpoch(), reason))
 }
 
-func (m *Machine) getLeaderTip() election.Tip {
-	return election.Tip{Epoch: m.acceptor.Promised(), Block: m.head.Block}
+func (m *Machine) findSuccessor(now monotime.Time, first uint8) *tracker.Peer {
+	tip := election.Tip{Epoch: m.acceptor.Promised(), Block: m.head.Block}
+	getRank := func(p *tracker.Peer) tracker.Rank { return m.rankSuccessor(now, p) }
+	return m.election.FindSuccessor(now, tip, first, m.getRank(now), getRank)
 }
 
 // getNextTurnOwner returns the producer whose turn includes the block after the last seal.

@@ -119,23 +119,23 @@ type Machine struct {
 	random      *rand.Rand
 	logger      *slog.Logger
 
-	acceptor   *acceptor.Acceptor
-	recovery   *recovery.Recovery
-	peers      *tracker.Tracker
-	election   *election.Election
-	succession election.Succession
-	commits    leadership.Commits
-	barrier    leadership.Barrier
-	lease      leadership.Lease
-	finality   finality.Tracker
-	soloTips   forkchoice.SoloTips
-	catchUp    catchup.Monitor
-	clocks     wallclock.Clocks
-	pacer      pacer.Pacer
-	watchdog   *watchdog.Watchdog
-	fitness    fitness.Monitor
-	lag        replicationLag
-	startup    startup
+	acceptor *acceptor.Acceptor
+	recovery *recovery.Recovery
+	peers    *tracker.Tracker
+	election *election.Election
+	commits  leadership.Commits
+	barrier  leadership.Barrier
+	lease    leadership.Lease
+	finality finality.Tracker
+	soloTips forkchoice.SoloTips
+	catchUp  catchup.Monitor
+	clocks   wallclock.Clocks
+	pacer    pacer.Pacer
+	watchdog *watchdog.Watchdog
+	fitness  fitness.Monitor
+	lag      replicationLag
+	relays   relayDetector
+	startup  startup
 
 	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
 	head, lastSeal *chain.Entry
@@ -144,11 +144,12 @@ type Machine struct {
 	// contestedBlock is the greatest result of findContestedBlock.
 	contestedBlock uint64
 	// yieldedAt is when the gate last returned gate.Yield.
-	yieldedAt     monotime.Time
-	steppedAt     monotime.Time
-	diskLatency   time.Duration
-	isResigned    bool
-	verdictCounts [gate.VerdictCount]uint64
+	yieldedAt      monotime.Time
+	steppedAt      monotime.Time
+	diskLatency    time.Duration
+	isResigned     bool
+	leaderPriority uint8
+	verdictCounts  [gate.VerdictCount]uint64
 }
 
 // New returns the machine of a starting producer.
@@ -167,11 +168,11 @@ func New(now monotime.Time, options Options) *Machine {
 		soloTips: forkchoice.NewSoloTips(options.Tree),
 		watchdog: watchdog.New(now, options.Genesis, members.GetRank(options.Index)),
 		fitness:  fitness.New(now, timeouts.Interval),
+		relays:   newRelayDetector(now, timeouts),
 		startup:  newStartup(now, timeouts, options.LoadDuration, options.State.NeedsRecovery),
 	}
 	m.peers = tracker.New(members, m.index, timeouts, m.random)
 	m.election = election.New(now, m.peers, m.acceptor, timeouts, m.logRole)
-	m.succession = election.NewSuccession(now, m.peers, timeouts)
 	m.catchUp = catchup.New(m.tree, m.peers, timeouts)
 	m.recovery = recovery.New(now, recovery.Options{
 		Members: members, Index: m.index, Acceptor: m.acceptor, Tree: m.tree, VoteNote: options.VoteNote,

@@ -88,7 +88,7 @@ func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat)
 
 // ObserveProbe records a probe from sender, which is a gateway, a peer that relays it, or an embedded gateway.
 func (m *Machine) ObserveProbe(now monotime.Time, sender wire.Address, probe *wire.Probe) {
-	m.succession.ObserveProbe(now, sender, probe)
+	m.relays.observeProbe(now, sender, probe)
 }
 
 // SendStatuses sends each peer a status if its contents changed or the status period has passed.
@@ -141,8 +141,11 @@ func (m *Machine) fillElection(now monotime.Time, status *wire.PeerStatus) {
 	} else if leader := m.election.FindLiveLeader(now); leader != nil {
 		status.Leader = leader.Index
 	}
-	status.Resigned = m.isResigned || m.succession.IsUnreachable()
-	status.Unfit = !m.fitness.IsFit()
+	status.Resigned = m.isResigned
+	status.Fitness = m.GetFitness()
+	status.LeaderPriority = m.leaderPriority
+	status.NextHandover = m.PlanHandover(now)
+	status.QuorumRoundTrip = monotime.ToMicroseconds(m.getQuorumRoundTrip(now))
 	status.Delay = monotime.ToMicroseconds(m.fitness.GetReportedDelay())
 	status.DiskLatency = monotime.ToMicroseconds(m.diskLatency)
 }

@@ -91,6 +91,8 @@ func (c *ConfigChange) String() string {
 		subject, value = "the authority", common.BytesToAddress(c.Value).Hex()
 	case SettingMinimumBalance:
 		subject, value = "the minimum balance", new(uint256.Int).SetBytes(c.Value).Dec()
+	case SettingLeaderPriority:
+		subject, value = "the list of leader priorities", fmt.Sprint([]byte(c.Value))
 	case SettingProducerKey:
 		subject = fmt.Sprintf("the signing key of producer-%d", c.Index)
 	case SettingBrokerKey:

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -70,6 +71,10 @@ type Genesis struct {
 	HasExactBlooms bool `json:"exactBlooms,omitempty" rlp:"optional"`
 	// MinimumBalance is described at SettingMinimumBalance. It is nil or at least 1.
 	MinimumBalance *uint256.Int `json:"minimumBalance,omitempty" rlp:"optional"`
+	// MaxRoundTripMilliseconds is described at SettingMaxRoundTrip.
+	MaxRoundTripMilliseconds uint64 `json:"maxRoundTripMilliseconds,omitempty" rlp:"optional"`
+	// LeaderPriorities is described at SettingLeaderPriority. It is nil if all are 0.
+	LeaderPriorities []uint64 `json:"leaderPriorities,omitempty" rlp:"optional"`
 }
 
 // NewDefaultGenesis returns the default parameters, with no keys and no accounts.
@@ -144,7 +149,7 @@ func (g *Genesis) Validate() error {
 	if g.TotalSupply == nil {
 		return fmt.Errorf("genesis field totalSupply is missing")
 	}
-	return g.validatePaymentFields()
+	return cmp.Or(g.validatePaymentFields(), g.validateDistanceFields())
 }
 
 // Interval returns the target time between seals.

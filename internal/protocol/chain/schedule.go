@@ -193,6 +193,8 @@ func (s Schedule) validateFields(change *ConfigChange) error {
 		valueBytes = common.AddressLength
 	} else if change.Setting == SettingMinimumBalance {
 		valueBytes = maxIntegerBytes
+	} else if change.Setting == SettingLeaderPriority {
+		valueBytes = len(s.Genesis.ProducerKeys)
 	} else if change.Setting.IsKey() {
 		valueBytes, indexCount = len(PublicKey{}), len(s.getGenesisKeys(change.Setting))
 	}
@@ -209,7 +211,7 @@ func (s Schedule) validateValue(change *ConfigChange) error {
 	switch change.Setting {
 	case SettingFeeAccount:
 		return ValidateReceiver(common.Address(change.Value))
-	case SettingAuthority:
+	case SettingAuthority, SettingLeaderPriority:
 		return nil
 	case SettingMinimumBalance:
 		return validateMinimumBalance(new(uint256.Int).SetBytes(change.Value))

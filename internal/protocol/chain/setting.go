@@ -26,6 +26,10 @@ const (
 	// SettingExactBlooms is 1 if a header's bloom is the union of those of its receipts. With 0 it has all bits or none,
 	// and the receipts root of a block with logs is salted, so that neither shows an address's activity.
 	SettingExactBlooms Setting = "exactBlooms"
+	// SettingMaxRoundTrip is the greatest round trip between two nodes in milliseconds, or 0 for the default.
+	SettingMaxRoundTrip Setting = "maxRoundTrip"
+	// SettingLeaderPriority has one byte for each producer. Turns rotate among the fit producers with the greatest.
+	SettingLeaderPriority Setting = "leaderPriority"
 )
 
 const (
@@ -49,6 +53,7 @@ var integerSettings = map[Setting]integerSetting{
 	SettingBlockGasLimit:   {"the block gas limit", MinBlockGasLimit, maxExactJSONInteger, ProtocolVersion2},
 	SettingBlockByteLimit:  {"the block byte limit", MinRecordByteLimit, MaxBlockByteLimit, ProtocolVersion2},
 	SettingExactBlooms:     {"the flag for exact blooms", 0, 1, ProtocolVersion1},
+	SettingMaxRoundTrip:    {"the maximum round trip in milliseconds", 0, maxExactJSONInteger, ProtocolVersion2},
 }
 
 // EncodeInteger returns the Value of a change of the base fee, the protocol version or a limit.
@@ -64,7 +69,7 @@ func (s Setting) IsAddress() bool { return s == SettingFeeAccount || s == Settin
 
 func (s Setting) isKnown() bool {
 	_, isInteger := integerSettings[s]
-	return isInteger || s.IsKey() || s.IsAddress() || s == SettingMinimumBalance
+	return isInteger || s.IsKey() || s.IsAddress() || s == SettingMinimumBalance || s == SettingLeaderPriority
 }
 
 // validateUnknownSetting accepts a change of a later release unless it may alter who signs, which its name shows.
@@ -118,6 +123,11 @@ func (s Schedule) validateInteger(change *ConfigChange, setting integerSetting) 
 	if change.Setting == SettingBaseFee && value == 0 {
 		return s.checkFreePayments(uint64(change.Height))
 	}
+	if change.Setting == SettingMaxRoundTrip {
+		if err := s.Genesis.CheckMaxRoundTrip(value); err != nil {
+			return fmt.Errorf("the maximum round trip %w", err)
+		}
+	}
 	if change.Setting != SettingProtocolVersion {
 		return nil
 	}
@@ -137,6 +147,9 @@ func (s Schedule) CheckRecord(change *ConfigChange, block uint64) error {
 		return fmt.Errorf("%w: setting %.40q is unknown", ErrInvalidConfigChange, change.Setting)
 	}
 	required, active := integerSettings[change.Setting].firstVersion, s.GetProtocolVersion(block)
+	if change.Setting == SettingLeaderPriority {
+		required = ProtocolVersion2
+	}
 	if active < required {
 		return fmt.Errorf("%w: setting %s needs protocol version %d, and block %d has version %d",
 			ErrInvalidConfigChange, change.Setting, required, block, active)

@@ -104,6 +104,8 @@ type ProducerReport struct {
 	Stored              StoredBatches `proto:"13"`
 	// IsLeaderIndirect is set if the sender reaches Leader only through its other peer. It then passes on payments, but no probes.
 	IsLeaderIndirect bool `proto:"14"`
+	// NextHandover is set by a leader. Its time counts from the arrival of the probe.
+	NextHandover PlannedHandover `proto:"15"`
 }
 
 // StoredBatches describes every payment that a producer has stored. Unless IsForked is set, each of them

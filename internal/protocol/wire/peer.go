@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
@@ -12,6 +15,35 @@ const MaxFinalityVoteCount = 256
 type FinalityVote struct {
 	Block     chain.BlockSummary `proto:"1"`
 	Signature chain.Signature    `proto:"2"`
+}
+
+// Fitness is a producer's verdict on its own latency as a leader. One with a lower value is preferred.
+type Fitness uint8
+
+// The verdicts.
+const (
+	FitnessFit Fitness = iota
+	// FitnessProbation is that of a producer that has recently been slow.
+	FitnessProbation
+	FitnessSlow
+)
+
+func (f Fitness) String() string { return [...]string{"fit", "probation", "slow"}[min(f, FitnessSlow)] }
+
+// PlannedHandover announces the handover that a leader expects after its next seal. It affects only the routes of
+// payments. The zero value means "none".
+type PlannedHandover struct {
+	Successor uint8 `proto:"1"`
+	// TimeLeft is the time for which the leader still sequences new payments. It is at least 1.
+	TimeLeft Microseconds `proto:"2"`
+}
+
+// CountFromEarlier returns the plan with a TimeLeft that counts from elapsed earlier.
+func (p PlannedHandover) CountFromEarlier(elapsed time.Duration) PlannedHandover {
+	if p.TimeLeft != 0 {
+		p.TimeLeft += monotime.ToMicroseconds(elapsed)
+	}
+	return p
 }
 
 // PeerStatus is the whole state that one producer shows to another. It is the promise request, the
@@ -37,14 +69,21 @@ type PeerStatus struct {
 	// Voter is clear during recovery. NeedsRecovery is the disk's recovery flag.
 	Voter         bool `proto:"9"`
 	NeedsRecovery bool `proto:"10"`
-	// Resigned is set by a producer that must get no handover: it is shutting down, or no gateway reaches it.
+	// Resigned is set by a producer that must get no handover: it is shutting down.
 	Resigned bool `proto:"11"`
 	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.
 	DiskLatency Microseconds `proto:"12"`
-	// Delay is the mean wait of the sender's work, with which the receiver compares its own. Unfit is set by a producer
-	// that has recently been much slower than its peers, and leads only if no other can. See package fitness.
-	Delay Microseconds `proto:"13"`
-	Unfit bool         `proto:"14"`
+	// Delay is the mean wait of the sender's work, and QuorumRoundTrip its round trip to the nearest quorum. The receiver
+	// compares its own with both. See package fitness.
+	Delay           Microseconds `proto:"13"`
+	Fitness         Fitness      `proto:"14"`
+	QuorumRoundTrip Microseconds `proto:"45"`
+	// LeaderPriority is the sender's chain.SettingLeaderPriority, so that producers at different heights agree on it.
+	LeaderPriority uint8 `proto:"46"`
+	// EchoDelay is the time since the status with EchoClock arrived.
+	EchoDelay Microseconds `proto:"47"`
+	// NextHandover is set by a leader.
+	NextHandover PlannedHandover `proto:"48"`
 
 	// HighestEpoch is the greatest epoch that the sender has promised or proposed, on disk or not.
 	HighestEpoch uint64 `proto:"15"`

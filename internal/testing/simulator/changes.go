@@ -38,6 +38,9 @@ func (o *operator) draftChange(approverCount int) *chain.ConfigChange {
 		schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeInteger(drawElement(o.random, o.genesis.BaseFee/2, o.genesis.BaseFee*2))),
 		schedule.NewChange(height, chain.SettingFeeAccount, 0, o.newWallet().address[:]),
 	)
+	if o.changesDistance && !o.activatesVersion && o.drawPercent(50) {
+		change = o.draftDistanceChange(schedule, height)
+	}
 	if o.activatesVersion && len(schedule.Changes) == o.changeCount-1 {
 		change = schedule.NewChange(height, chain.SettingProtocolVersion, 0, chain.EncodeInteger(uint64(chain.MaxProtocolVersion)))
 	}

@@ -15,9 +15,9 @@ import (
 const (
 	// outcomeTimeout is the bound of promise 4.
 	outcomeTimeout = 30 * time.Second
-	// maxProofAge is the 250 ms of a gateway's proof, with room for the skew of its clock. An embedded
+	// defaultMaxProofAge is the 250 ms of a gateway's proof, with room for the skew of its clock. An embedded
 	// gateway relies on the leader's proof, so its evidence may be twice as old.
-	maxProofAge = 255 * time.Millisecond
+	defaultMaxProofAge = 255 * time.Millisecond
 	// maxViewLag bounds the age of a final block that a fresh view lacks.
 	maxViewLag = time.Second
 	// readTimeout is the wait of a read for a fresh view.
@@ -99,9 +99,11 @@ func (c *cluster) checkRecord(f *follower, p *payment, record *chainview.Payment
 
 // checkLogIsFresh is promise 5: a majority of the brokers has answered recently.
 func (c *cluster) checkLogIsFresh(f *follower) {
-	times, maxAge := f.brokerSentAt, maxProofAge
+	times, maxAge := f.brokerSentAt, c.getMaxProofAge(f.getFinalHeight())
 	if f.node.sealer != nil {
-		times, maxAge = c.history.brokerAnsweredAt, 2*maxProofAge
+		times = c.history.brokerAnsweredAt
+		// The leader may have answered under the bound of an earlier block.
+		maxAge += max(maxAge, c.getMaxProofAge(max(f.getFinalHeight(), 2)-2))
 	}
 	slices.Sort(times[:])
 	answeredAt := times[brokerCount-c.genesis.BrokerQuorum()]

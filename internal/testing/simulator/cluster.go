@@ -34,6 +34,10 @@ type settings struct {
 	// hasLightGateways makes all gateways but the first light.
 	hasLightGateways bool
 	turnLength       uint64
+	// maxRoundTrip and leaderPriorities are those of the genesis. With changesDistance, the changes include both settings.
+	maxRoundTrip     time.Duration
+	leaderPriorities []uint64
+	changesDistance  bool
 	// blockByteLimit replaces the default of the genesis, unless it is 0.
 	blockByteLimit uint64
 	// protocolVersion is that of the genesis, or 0 for the newest.
@@ -115,6 +119,8 @@ func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster 
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
 	c.genesis.SetProtocolVersion(cmp.Or(c.protocolVersion, chain.MaxProtocolVersion))
 	c.genesis.BlockByteLimit = cmp.Or(c.blockByteLimit, c.genesis.BlockByteLimit)
+	c.genesis.MaxRoundTripMilliseconds = uint64(c.maxRoundTrip.Milliseconds())
+	c.genesis.LeaderPriorities = c.leaderPriorities
 	c.genesis.ProducerKeys = make([]chain.PublicKey, c.producerCount)
 	c.genesis.BrokerKeys = make([]chain.PublicKey, brokerCount)
 	c.revokedNodes = map[wire.NodeID]bool{}

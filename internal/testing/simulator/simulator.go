@@ -39,6 +39,7 @@ const (
 	CheckLinearizability Check = "linearizability"
 	CheckLedger          Check = "ledger"
 	CheckConfiguration   Check = "configuration change"
+	CheckRotation        Check = "rotation"
 	CheckProgress        Check = "progress"
 	CheckPanic           Check = "panic"
 )
@@ -87,7 +88,7 @@ type Result struct {
 func Run(fullSeed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(fullSeed, 0x5eed))
 	seed, hasPaymentTypes := fullSeed%FirstPaymentTypesSeed, fullSeed%FirstLightGatewaySeed >= FirstPaymentTypesSeed
-	hasLightGateways := fullSeed >= FirstLightGatewaySeed
+	hasLightGateways := fullSeed%FirstDistanceSeed >= FirstLightGatewaySeed
 	producerCount := GetProducerCount(seed)
 	if seed >= FirstRecoverySeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerRecoverySeed {
 		variant := settings{
@@ -130,6 +131,9 @@ func Run(fullSeed uint64, tracer Tracer) Result {
 	if seed >= FirstActivationSeed && seed < FirstFiveProducerSeed {
 		parameters.protocolVersion, parameters.activatesVersion = chain.MaxProtocolVersion-1, true
 	}
+	if fullSeed >= FirstDistanceSeed {
+		parameters.drawDistance(random)
+	}
 	c := newCluster(random, parameters, tracer)
 	c.trace("settings %+v", parameters)
 	c.runFor(c.drawDuration(300*time.Millisecond, 1300*time.Millisecond))
@@ -148,6 +152,9 @@ func Run(fullSeed uint64, tracer Tracer) Result {
 			c.requireSmallestQuorum()
 		}
 		c.waitForFinalHeight(lastChangeHeight)
+		if c.changesDistance {
+			c.requireRotation()
+		}
 		c.finish()
 	}
 	return c.buildResult(fullSeed)

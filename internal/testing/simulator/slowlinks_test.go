@@ -1,40 +1,66 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
-func TestKnownIssueProducerThatCannotPreconfirmKeepsItsTurns(t *testing.T) {
+// newSlowLinks returns a cluster in which the links of one producer have had that delay for maxSlowLeadDuration.
+func newSlowLinks(t *testing.T, producerCount int, isLeader bool, delay time.Duration) (s scenario, slow *node) {
+	s = newScenario(t, 1, func(parameters *settings) {
+		parameters.producerCount = producerCount
+		parameters.turnLength = 2
+		parameters.paymentPeriod = 50 * millisecond
+	})
+	slow = s.findLeader()
+	if !isLeader {
+		slow = s.nodes[(slow.index+1)%producerCount]
+	}
+	s.addLinkFault("delay", linkFault{from: s.producers | s.gateways, to: slow.toSet(), isTwoWay: true, delay: delay})
+	s.advance(maxSlowLeadDuration)
+	return s, slow
+}
+
+func TestProducerWithSlowLinksLosesItsTurnsWithinASecond(t *testing.T) {
 	t.Parallel()
-	const measuredDuration, samplePeriod = 12 * time.Second, 10 * millisecond
-	// measureOutage returns for how long a gateway serves no preconfirmations while one producer's links have that delay.
-	measureOutage := func(delay time.Duration) (outage time.Duration) {
-		s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength, parameters.paymentPeriod = 4, 50*millisecond })
-		_, _, slow := s.listByRole()
-		heal := s.addLinkFault("delay", linkFault{from: s.producers | s.gateways, to: slow.toSet(), isTwoWay: true, delay: delay})
-		s.advance(2 * time.Second)
-		gateway := s.drawNode(s.gateways)
-		for endAt := s.now + measuredDuration; s.now < endAt; s.advance(samplePeriod) {
-			if !gateway.follower.machine.GetProofs().Evaluate(gateway.readClock()).Preconfirming {
-				outage += samplePeriod
+	for _, producerCount := range []int{3, 5} {
+		for _, delay := range listMilliseconds(80, 120, 150) {
+			for _, isLeader := range []bool{true, false} {
+				s, slow := newSlowLinks(t, producerCount, isLeader, delay)
+				since := s.now
+				s.requireTurns(s.producers &^ slow.toSet())
+				s.requireNoViolation()
+				s.requireP99(s.gateways, since, s.now-time.Second, 100*millisecond)
 			}
 		}
-		heal()
-		s.end()
-		return outage
 	}
-	if outage := measureOutage(15 * millisecond); outage > time.Second {
-		t.Errorf("delay of 15 ms: no preconfirmations for %s", outage)
-	}
-	outage := measureOutage(120 * millisecond)
-	knownbug.ExpectFailure(t, "promise-42", func() error {
-		if outage > time.Second {
-			return fmt.Errorf("delay of 120 ms: no preconfirmations for %s of %s", outage, measuredDuration)
-		}
-		return nil
+}
+
+func TestProducerWithAShortDelayKeepsItsTurns(t *testing.T) {
+	t.Parallel()
+	s, _ := newSlowLinks(t, 3, true, 15*millisecond)
+	s.requireTurns(s.producers)
+	s.end()
+}
+
+func TestProducerRegainsItsTurnsAfterItsLinksRecover(t *testing.T) {
+	t.Parallel()
+	s, _ := newSlowLinks(t, 3, true, 120*millisecond)
+	s.network.faults = nil
+	s.advance(4 * time.Second)
+	s.requireTurns(s.producers)
+	s.end()
+}
+
+func TestSlowLogChangesNoTurn(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		limitToLogFaults(parameters)
+		parameters.paymentPeriod = 50 * millisecond
 	})
+	distant := s.findLeader().toSet() | s.brokers
+	s.addLinkFault("delay", linkFault{from: s.gateways, to: distant, isTwoWay: true, delay: 50 * millisecond})
+	s.advance(maxSlowLeadDuration)
+	s.requireTurns(s.producers)
+	s.requireNoViolation()
 }

@@ -14,8 +14,8 @@ import (
 const (
 	VoidDeadline = 5 * time.Second
 	SealDeadline = 30 * time.Second
-	// StalenessGrace, for a 1 s interval, is the lifetime of a gateway's proof of freshness and 50 ms.
-	StalenessGrace = 300 * time.Millisecond
+	// stalenessMargin, for a 1 s interval, is added to the lifetime of a gateway's proof of freshness.
+	stalenessMargin = 50 * time.Millisecond
 
 	maxCounterexamples = 5
 )
@@ -164,4 +164,9 @@ func Check(history *History) *Result {
 		result.Verdicts = append(result.Verdicts, e.checkMerchants())
 	}
 	return result
+}
+
+// GetStalenessGrace returns for how long into an outage of the log a client may get a preconfirmation.
+func GetStalenessGrace(genesis *chain.Genesis) time.Duration {
+	return chain.Schedule{Genesis: genesis}.GetFreshnessBound(0) + genesis.Scale(stalenessMargin)
 }

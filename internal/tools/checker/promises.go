@@ -302,7 +302,7 @@ func (e *evidence) checkFreshness() Verdict {
 			staleWindows[index] = findFaultWindows(e.History, func(state *clusterState) bool { return state.isGatewayStale(node.Name) })
 		}
 	}
-	grace := e.Genesis.Scale(StalenessGrace)
+	grace := GetStalenessGrace(e.Genesis)
 	exposedCount := 0
 	for index := range e.Payments {
 		payment := &e.Payments[index]

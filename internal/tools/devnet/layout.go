@@ -34,6 +34,10 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	topology := provision.NewDefaultTopology()
 	topology.Genesis.Authority.Address = allocation.DeriveDevnetAddress(0)
 	topology.Producers = make([]provision.Machine, chosen.ProducerCount)
+	topology.Genesis.MaxRoundTrip.Milliseconds = chosen.MaxRoundTripMilliseconds
+	for index, priority := range chosen.LeaderPriorities {
+		topology.Producers[index].LeaderPriority = priority
+	}
 	topology.Brokers = make([]provision.Machine, chosen.BrokerCount)
 	topology.Gateways = make([]provision.Machine, chosen.GatewayCount)
 	topology.Verifiers = make([]provision.Machine, chosen.VerifierCount)

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
@@ -40,6 +42,9 @@ type settings struct {
 	BasePort          int    `json:"basePort"`
 	IsPrivate         bool   `json:"private,omitempty"`
 	HistoryURL        string `json:"historyUrl,omitempty"`
+	// MaxRoundTripMilliseconds and LeaderPriorities are those of the genesis.
+	MaxRoundTripMilliseconds uint64   `json:"maxRoundTripMilliseconds,omitempty"`
+	LeaderPriorities         []uint64 `json:"leaderPriorities,omitempty"`
 }
 
 func digestBalances(rows []allocation.Row) string {
@@ -132,5 +137,35 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 				options.BalancesFile, options.Directory)
 		}
 	}
+	if err := chosen.resolveDistance(options); err != nil {
+		return chosen, err
+	}
+	if saved != nil && !chosen.hasSameDistance(saved) {
+		return chosen, fmt.Errorf("--max-round-trip or --leader-priority differs from the genesis in %s; "+
+			"omit the flag and use \"zanzibar change propose\", or choose another --dir", options.Directory)
+	}
 	return chosen, nil
+}
+
+func (s *settings) resolveDistance(options *Options) (err error) {
+	genesis := chain.NewDefaultGenesis()
+	genesis.ProducerKeys = make([]chain.PublicKey, s.ProducerCount)
+	if options.MaxRoundTrip != nil {
+		s.MaxRoundTripMilliseconds, err = chain.ConvertMaxRoundTrip(*options.MaxRoundTrip)
+		if err := cmp.Or(err, genesis.CheckMaxRoundTrip(s.MaxRoundTripMilliseconds)); err != nil {
+			return fmt.Errorf("--max-round-trip %w", err)
+		}
+	}
+	if options.LeaderPriorities != nil {
+		if _, err := genesis.EncodeLeaderPriorities(options.LeaderPriorities); err != nil {
+			return fmt.Errorf("--leader-priority %w", err)
+		}
+		s.LeaderPriorities = options.LeaderPriorities
+	}
+	return nil
+}
+
+func (s *settings) hasSameDistance(other *settings) bool {
+	return s.MaxRoundTripMilliseconds == other.MaxRoundTripMilliseconds &&
+		slices.Equal(s.LeaderPriorities, other.LeaderPriorities)
 }

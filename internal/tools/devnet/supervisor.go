@@ -46,6 +46,8 @@ type Options struct {
 	VerifierCount     *int
 	BasePort          *int
 	IsPrivate         *bool
+	MaxRoundTrip      *time.Duration
+	LeaderPriorities  []uint64
 	// HistoryURL is empty to keep the saved one, or to have no object storage.
 	HistoryURL string
 	// AllowedOrigins applies to a private devnet. A public one allows every origin.

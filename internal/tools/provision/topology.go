@@ -37,10 +37,12 @@ var (
 	unitValuePattern = regexp.MustCompile(`^[A-Za-z0-9/._-]+$`)
 	// genesisFieldNames rewrites an error about the genesis file to name the topology's field.
 	genesisFieldNames = strings.NewReplacer(
+		"genesis field leaderPriorities", "field leader_priority",
 		"genesis field ", "field genesis.", "chainId", "chain_id", "blockIntervalMilliseconds", "block_interval_milliseconds",
 		"turnLength", "turn_length", "baseFee", "base_fee", "minimumBalance", "minimum_balance",
 		"blockGasLimit", "block_gas_limit",
-		"blockByteLimit", "block_byte_limit", "recordByteLimit", "record_byte_limit")
+		"blockByteLimit", "block_byte_limit", "recordByteLimit", "record_byte_limit",
+		"maxRoundTripMilliseconds", "max_round_trip")
 )
 
 // Topology is the TOML description of a cluster. A node's index is its position in its list.
@@ -83,6 +85,8 @@ type GenesisParameters struct {
 	Authority chain.CheckedAddress `toml:"authority,omitempty"`
 	// MinimumBalance is a decimal string, which a BaseFee of 0 needs.
 	MinimumBalance *uint256.Int `toml:"minimum_balance,omitempty"`
+	// MaxRoundTrip is 0 for the default.
+	MaxRoundTrip RoundTrip `toml:"max_round_trip,omitempty"`
 }
 
 // Service holds the settings of the systemd units.
@@ -112,6 +116,8 @@ type Machine struct {
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Ports overrides Topology.Ports.
 	Ports Ports `toml:"ports,omitempty,inline"`
+	// LeaderPriority applies to a producer. Turns rotate among the fit producers with the greatest.
+	LeaderPriority uint64 `toml:"leader_priority,omitempty"`
 	// IsLight marks a gateway without a ledger. The other gateways answer its reads.
 	IsLight bool `toml:"light,omitempty"`
 	// IsRemoved marks a gateway or a verifier that is gone. It stays in the list, so that no later node gets its name.
@@ -187,7 +193,7 @@ func (t *Topology) Validate() error {
 		return err
 	}
 	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines(),
-		t.validateLightGateways(), t.validateSites())
+		t.validateLightGateways(), t.validateSites(), t.validateLeaderPriorities())
 }
 
 func (t *Topology) getReadAccess() access.Mode { return cmp.Or(t.ReadAccess, access.ModePrivate) }
@@ -242,6 +248,8 @@ func (t *Topology) newGenesis() *chain.Genesis {
 	genesis.BlockGasLimit, genesis.BlockByteLimit, genesis.RecordByteLimit = chosen.BlockGasLimit, chosen.BlockByteLimit, chosen.RecordByteLimit
 	genesis.Authority = chosen.Authority.Address
 	genesis.MinimumBalance = chosen.MinimumBalance
+	genesis.MaxRoundTripMilliseconds = chosen.MaxRoundTrip.Milliseconds
+	genesis.LeaderPriorities = t.listLeaderPriorities()
 	genesis.HasExactBlooms = t.ReadAccess == access.ModePublic
 	genesis.ProducerKeys = make([]chain.PublicKey, len(t.Producers))
 	genesis.BrokerKeys = make([]chain.PublicKey, len(t.Brokers))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/acceptor"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker/trackertest"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
@@ -193,19 +194,26 @@ func TestLeaderHandsOverToItselfAboveAFollowersPromise(t *testing.T) {
 	require.False(t, e.HasLockedOutFollower(e.Now))
 }
 
+var (
+	fitRank       = tracker.NewRank(false, wire.FitnessFit, 0)
+	probationRank = tracker.NewRank(false, wire.FitnessProbation, 0)
+)
+
 func TestTakeoverOrderOfThree(t *testing.T) {
 	e := newTestElection(3)
-	require.Equal(t, 0, e.getTakeoverRank(e.Now, 0, true))
-	require.Equal(t, 2, e.getTakeoverRank(e.Now, 1, true))
+	require.Equal(t, 0, e.getTakeoverIndex(e.Now, 0, fitRank))
+	require.Equal(t, 2, e.getTakeoverIndex(e.Now, 1, fitRank))
 	e.receiveLeader(1)
 	require.True(t, e.FollowLiveLeader(e.Now))
-	require.Equal(t, 1, e.getTakeoverRank(e.Now, 1, true), "the last leader is skipped")
+	require.Equal(t, 1, e.getTakeoverIndex(e.Now, 1, fitRank), "the last leader is skipped")
 	e.Answer(2, func(status *wire.PeerStatus) { status.HearsReceiver = false })
-	require.Equal(t, 0, e.getTakeoverRank(e.Now, 1, true), "a peer that does not receive is skipped")
-	e.Answer(2, func(status *wire.PeerStatus) { status.Unfit = true })
-	require.Equal(t, 0, e.getTakeoverRank(e.Now, 1, true), "a fit producer precedes an unfit one")
+	require.Equal(t, 0, e.getTakeoverIndex(e.Now, 1, fitRank), "a peer that does not receive is skipped")
+	e.Answer(2, func(status *wire.PeerStatus) { status.Fitness = wire.FitnessProbation })
+	require.Equal(t, 0, e.getTakeoverIndex(e.Now, 1, fitRank), "a fit producer precedes an unfit one")
+	e.Answer(2, func(status *wire.PeerStatus) { status.LeaderPriority = 1 })
+	require.Equal(t, 1, e.getTakeoverIndex(e.Now, 0, fitRank), "a greater priority precedes the turn's owner")
 	e.LeadSolo(1, "test")
-	require.Equal(t, 2, e.getTakeoverRank(e.Now, 0, true), "the last leader comes last")
+	require.Equal(t, 2, e.getTakeoverIndex(e.Now, 0, fitRank), "the last leader comes last")
 }
 
 func TestTakeoverOrderOfFive(t *testing.T) {
@@ -214,44 +222,47 @@ func TestTakeoverOrderOfFive(t *testing.T) {
 	require.True(t, e.FollowLiveLeader(e.Now))
 	e.Answer(3, nil)
 	e.Answer(4, nil)
-	require.Equal(t, 0, e.getTakeoverRank(e.Now, 0, true))
-	require.Equal(t, 2, e.getTakeoverRank(e.Now, 1, true), "the last leader, and 2, which is down, are skipped")
+	require.Equal(t, 0, e.getTakeoverIndex(e.Now, 0, fitRank))
+	require.Equal(t, 2, e.getTakeoverIndex(e.Now, 1, fitRank), "the last leader, and 2, which is down, are skipped")
 	e.Answer(2, func(status *wire.PeerStatus) { status.HearsReceiver = false })
-	require.Equal(t, 2, e.getTakeoverRank(e.Now, 1, true), "a peer that does not receive is skipped")
-	e.Answer(4, func(status *wire.PeerStatus) { status.Unfit = true })
-	require.Equal(t, 1, e.getTakeoverRank(e.Now, 1, true), "a fit producer precedes only the unfit rival")
-	require.Equal(t, 1, e.getTakeoverRank(e.Now, 0, false), "an unfit producer follows the fit rival")
+	require.Equal(t, 2, e.getTakeoverIndex(e.Now, 1, fitRank), "a peer that does not receive is skipped")
+	e.Answer(4, func(status *wire.PeerStatus) { status.Fitness = wire.FitnessProbation })
+	require.Equal(t, 1, e.getTakeoverIndex(e.Now, 1, fitRank), "a fit producer precedes only the unfit rival")
+	require.Equal(t, 1, e.getTakeoverIndex(e.Now, 0, probationRank), "an unfit producer follows the fit rival")
 	e.LeadSolo(1, "test")
-	require.Equal(t, 3, e.getTakeoverRank(e.Now, 0, true), "the last leader comes last")
+	require.Equal(t, 3, e.getTakeoverIndex(e.Now, 0, fitRank), "the last leader comes last")
 }
 
 func TestSuccession(t *testing.T) {
-	peers, tip := trackertest.New(3), Tip{Epoch: 3, Block: 8}
-	succession := NewSuccession(peers.Now, peers.Tracker, peers.Timeouts)
-	follow := func(peer uint8, ackedBlock uint64, isUnfit bool) {
-		peers.Answer(peer, func(status *wire.PeerStatus) {
+	e, tip := newTestElection(3), Tip{Epoch: 3, Block: 8}
+	follow := func(peer uint8, ackedBlock uint64, fitness wire.Fitness, priority uint8) {
+		e.Answer(peer, func(status *wire.PeerStatus) {
 			status.Leader = 0
 			status.Ack = chain.Position{Epoch: tip.Epoch, Block: ackedBlock}
-			status.Unfit = isUnfit
+			status.Fitness = fitness
+			status.LeaderPriority = priority
 		})
 	}
-	follow(1, 6, false)
-	follow(2, 7, false)
-	require.Equal(t, peers.Get(2), succession.FindAtTurnEnd(peers.Now, tip, 1), "producer 1 is two blocks behind")
-	require.Nil(t, succession.FindAtTurnEnd(peers.Now, tip, 0), "the turn continues")
+	findSuccessor := func(ownRank tracker.Rank, first uint8) *tracker.Peer {
+		getRank := func(p *tracker.Peer) tracker.Rank { return tracker.GetRank(p.Status) }
+		return e.FindSuccessor(e.Now, tip, first, ownRank, getRank)
+	}
+	follow(1, 6, wire.FitnessFit, 0)
+	follow(2, 7, wire.FitnessFit, 0)
+	require.Equal(t, e.Get(2), findSuccessor(fitRank, 1), "producer 1 is two blocks behind")
+	require.Nil(t, findSuccessor(fitRank, 0), "the turn continues")
 
-	follow(2, 7, true)
-	require.Nil(t, succession.FindAtTurnEnd(peers.Now, tip, 1))
-	successor, _ := succession.SelectEarly(peers.Now, tip, false, false)
-	require.Nil(t, successor, "an unfit leader does not hand over to an unfit peer")
-	successor, _ = succession.SelectEarly(peers.Now, tip, true, true)
-	require.Equal(t, peers.Get(2), successor, "a resigned leader does")
+	follow(2, 7, wire.FitnessProbation, 0)
+	require.Nil(t, findSuccessor(fitRank, 1))
+	require.Nil(t, findSuccessor(probationRank, 0), "an unfit leader does not hand over early to an equal peer")
+	require.Equal(t, e.Get(2), findSuccessor(tracker.NewRank(false, wire.FitnessSlow, 0), 0), "a slow leader does")
+	follow(2, 7, wire.FitnessSlow, 0)
+	require.Equal(t, e.Get(2), findSuccessor(tracker.NewRank(true, wire.FitnessFit, 9), 0), "a resigned leader does")
 
-	peers.Now += peers.Timeouts.TakeoverTimeout + 1
-	follow(1, 8, false)
-	relay := wire.Address{Node: wire.Producer(1), Lane: wire.LanePeer}
-	succession.ObserveProbe(peers.Now, relay, &wire.Probe{Origin: wire.Gateway(0)})
-	successor, _ = succession.SelectEarly(peers.Now, tip, false, true)
-	require.Equal(t, peers.Get(1), successor, "the gateways reach only producer 1")
-	require.True(t, succession.IsUnreachable())
+	follow(1, 8, wire.FitnessFit, 0)
+	follow(2, 8, wire.FitnessFit, 1)
+	require.Equal(t, e.Get(2), findSuccessor(fitRank, 0), "the lead returns to the greatest priority at once")
+	require.Nil(t, findSuccessor(tracker.NewRank(false, wire.FitnessFit, 2), 1), "a lower priority gets no turn")
+	follow(2, 8, wire.FitnessProbation, chain.MaxLeaderPriority)
+	require.Equal(t, e.Get(1), findSuccessor(fitRank, 1), "fitness counts before priority")
 }

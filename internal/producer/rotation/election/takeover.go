@@ -8,17 +8,17 @@ import (
 )
 
 // GetTakeoverTime returns when this producer stops waiting for another to lead. turnOwner owns the turn of the open
-// block, and isFit is this producer's fitness to lead.
-func (e *Election) GetTakeoverTime(now monotime.Time, turnOwner uint8, isFit bool) monotime.Time {
-	stagger := time.Duration(e.getTakeoverRank(now, turnOwner, isFit)) * e.timeouts.TakeoverStagger
+// block, and ownRank is the rank of this producer.
+func (e *Election) GetTakeoverTime(now monotime.Time, turnOwner uint8, ownRank tracker.Rank) monotime.Time {
+	stagger := time.Duration(e.getTakeoverIndex(now, turnOwner, ownRank)) * e.timeouts.TakeoverStagger
 	return e.leaderSeenAt + e.peers.Detector.GetTimeout() + stagger
 }
 
-// getTakeoverRank returns the number of producers that have the right to replace the leader before this one.
-// The order starts at turnOwner. A fit producer precedes an unfit one, and the last leader comes last.
-func (e *Election) getTakeoverRank(now monotime.Time, turnOwner uint8, isFit bool) int {
+// getTakeoverIndex returns the number of producers that have the right to replace the leader before this one.
+// The order starts at turnOwner. A producer of a lower rank comes earlier, and the last leader comes last.
+func (e *Election) getTakeoverIndex(now monotime.Time, turnOwner uint8, ownRank tracker.Rank) int {
 	if e.members.ToleratesSeveralFailures() {
-		return e.countPrecedingRivals(now, turnOwner, isFit)
+		return e.countPrecedingRivals(now, turnOwner, ownRank)
 	}
 	if e.lastLeader == e.self {
 		return e.members.Size() - 1
@@ -27,12 +27,12 @@ func (e *Election) getTakeoverRank(now monotime.Time, turnOwner uint8, isFit boo
 		return p.Index != e.lastLeader && e.peers.IsResponsiveVoter(now, p) && !p.Status.Resigned
 	})
 	switch {
-	case rival != nil && isFit && rival.Status.Unfit:
+	case rival != nil && ownRank < tracker.GetRank(rival.Status):
 		return 0
-	case rival != nil && !isFit && !rival.Status.Unfit:
+	case rival != nil && ownRank > tracker.GetRank(rival.Status):
 		return 1
 	}
-	rank := 0
+	index := 0
 	for producer := range e.members.Members().AllFrom(turnOwner) {
 		if producer == e.self {
 			break
@@ -41,23 +41,23 @@ func (e *Election) getTakeoverRank(now monotime.Time, turnOwner uint8, isFit boo
 		p := e.peers.Get(producer)
 		isSendOnly := e.peers.IsReachable(now, p) && !p.Status.HearsReceiver
 		if producer != e.lastLeader && !isSendOnly {
-			rank++
+			index++
 		}
 	}
-	return rank
+	return index
 }
 
-// countPrecedingRivals is getTakeoverRank for more than three members, where the stagger of each producer that is down
+// countPrecedingRivals is getTakeoverIndex for more than three members, where the stagger of each producer that is down
 // would add up. It counts only the responsive voters.
-func (e *Election) countPrecedingRivals(now monotime.Time, turnOwner uint8, isFit bool) int {
+func (e *Election) countPrecedingRivals(now monotime.Time, turnOwner uint8, ownRank tracker.Rank) int {
 	count := 0
 	for _, p := range e.peers.List() {
 		if p.Index == e.lastLeader || !e.peers.IsResponsiveVoter(now, p) || p.Status.Resigned {
 			continue
 		}
 		precedes := e.members.GetTakeoverRank(turnOwner, p.Index) < e.members.GetTakeoverRank(turnOwner, e.self)
-		if isRivalFit := !p.Status.Unfit; isRivalFit != isFit {
-			precedes = isRivalFit
+		if rivalRank := tracker.GetRank(p.Status); rivalRank != ownRank {
+			precedes = rivalRank < ownRank
 		}
 		if precedes || e.lastLeader == e.self {
 			count++

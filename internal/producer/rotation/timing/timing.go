@@ -51,7 +51,14 @@ type Timeouts struct {
 	MaxScheduleSlip time.Duration
 	// SlowRoundTrip is the round trip at which a peer's watchdog would expire before it hears of a punctual seal.
 	SlowRoundTrip time.Duration
-	// SlowDisk is the write latency at which a producer leaves the lead to a peer that needs less than half of it.
+	// DistantRoundTrip is the round trip between producers from which a leader plans the end of its blocks and turns.
+	DistantRoundTrip time.Duration
+	// MaxHandoverDetour is the most by which a leader's round trip to a fit successor exceeds that to a quorum.
+	MaxHandoverDetour time.Duration
+	// SealCutoff is how long before a seal a leader with a distant quorum leaves new payments to the next block. A
+	// certificate takes one write more than the finality of a seal, so they would get no preconfirmation.
+	SealCutoff time.Duration
+	// SlowDisk is the write latency at which a producer counts as failed for a peer that needs less than half of it.
 	SlowDisk time.Duration
 
 	// MinPauseDuration is the time between two steps from which the process counts as paused, and so as not up.
@@ -97,11 +104,14 @@ func New(genesis *chain.Genesis) *Timeouts {
 		HandoverTimeout: scale(100),
 		YieldDuration:   scale(100),
 
-		ProvisionalDelay: scale(200),
-		MaxSealLateness:  scale(250),
-		MaxScheduleSlip:  scale(50),
-		SlowRoundTrip:    scale(350),
-		SlowDisk:         scale(250),
+		ProvisionalDelay:  getProvisionalDelay(chain.Schedule{Genesis: genesis}, 0),
+		MaxSealLateness:   scale(250),
+		MaxScheduleSlip:   scale(50),
+		SlowRoundTrip:     scale(350),
+		DistantRoundTrip:  scale(20),
+		MaxHandoverDetour: scale(100),
+		SealCutoff:        scale(8),
+		SlowDisk:          scale(250),
 
 		MinPauseDuration:       scale(250),
 		MinListenDuration:      scale(500),
@@ -112,6 +122,19 @@ func New(genesis *chain.Genesis) *Timeouts {
 		LogCopyTimeout:    scale(600),
 		DeadlineFetchLead: scale(150),
 	}
+}
+
+// ApplySchedule sets the timeouts that depend on the maximum round trip of block.
+func (t *Timeouts) ApplySchedule(schedule chain.Schedule, block uint64) {
+	t.ProvisionalDelay = getProvisionalDelay(schedule, block)
+}
+
+// getProvisionalDelay leaves the followers the time to learn that a seal is final, because a provisional block shows no
+// preconfirmation. Its upper bound keeps a seal whose leader has stopped within promise 1.
+func getProvisionalDelay(schedule chain.Schedule, block uint64) time.Duration {
+	const least, margin, greatest = 200 * time.Millisecond, 40 * time.Millisecond, 340 * time.Millisecond
+	scale := schedule.Genesis.Scale
+	return min(max(schedule.GetMaxRoundTrip(block)*3/2+scale(margin), scale(least)), scale(greatest))
 }
 
 // IsOnSchedule reports whether a leader whose newest seal has that age is not yet late.

@@ -15,10 +15,12 @@ func (t *Tracker) SendStatus(now monotime.Time, p *Peer, status *wire.PeerStatus
 	status.HearsReceiver = t.IsReachable(now, p)
 	status.EchoToken = 0
 	status.EchoClock = 0
+	status.EchoDelay = 0
 	status.EchoBarrierRound = 0
 	if p.Status != nil {
 		status.EchoToken = p.Status.Token
 		status.EchoClock = p.Status.Clock
+		status.EchoDelay = monotime.ToMicroseconds(now - p.Link.GetLastArrival())
 		status.EchoBarrierRound = p.Status.BarrierRound
 	}
 	if p.lastSent != nil {
@@ -43,7 +45,7 @@ func hasElectionChange(last, next *wire.PeerStatus) bool {
 	return next.Promise != last.Promise || next.Promised != last.Promised ||
 		next.Proposal != last.Proposal || next.Handover != last.Handover ||
 		next.Leader != last.Leader || next.LeadingEpoch != last.LeadingEpoch || next.LeadingSolo != last.LeadingSolo ||
-		next.Voter != last.Voter || next.Resigned != last.Resigned || next.Unfit != last.Unfit
+		next.Voter != last.Voter || GetRank(next) != GetRank(last)
 }
 
 func hasProgressChange(last, next *wire.PeerStatus) bool {

@@ -7,6 +7,7 @@ package tracker
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -152,6 +153,7 @@ func (t *Tracker) measureStatus(now monotime.Time, p *Peer, status *wire.PeerSta
 	var echoedAt monotime.Time
 	if status.EchoToken == p.token {
 		echoedAt = monotime.Time(status.EchoClock)
+		p.Link.RecordEcho(now, echoedAt, monotime.FromMicroseconds(status.EchoDelay))
 	}
 	t.Detector.MeasureStatus(now, &p.Link, peerClock, echoedAt, status.EchoClock != p.Status.EchoClock)
 	return t.Detector.IsRecent(now, &p.Link, peerClock)
@@ -182,10 +184,22 @@ func (t *Tracker) IsNearVoter(now monotime.Time, p *Peer) bool {
 	return t.IsResponsiveVoter(now, p) && p.Link.GetRoundTrip() < t.timeouts.SlowRoundTrip/2
 }
 
-// HasSlowLink reports whether p has a round trip at which its seals would look overdue, while a quorum is near.
-func (t *Tracker) HasSlowLink(now monotime.Time, p *Peer) bool {
-	isNear := func(other *Peer) bool { return t.IsNearVoter(now, other) }
-	return p.Link.GetRoundTrip() > t.timeouts.SlowRoundTrip && t.HasQuorum(isNear)
+// GetQuorumValue returns the least duration that getValue of count responsive voters does not exceed, or the greatest
+// if they are fewer. It returns false if there is none.
+func (t *Tracker) GetQuorumValue(
+	now monotime.Time, count int, getValue func(*Peer) time.Duration,
+) (_ time.Duration, hasPeer bool) {
+	values := make([]time.Duration, 0, membership.MaxSize)
+	for _, p := range t.peers {
+		if t.IsResponsiveVoter(now, p) {
+			values = append(values, getValue(p))
+		}
+	}
+	if len(values) == 0 {
+		return 0, false
+	}
+	slices.Sort(values)
+	return values[min(len(values), count)-1], true
 }
 
 // GetMaxRoundTrip returns the longest round trip to a peer.
@@ -199,7 +213,7 @@ func (t *Tracker) GetMaxRoundTrip() (roundTrip time.Duration) {
 // ObserveOwnDisk records the write latency of this producer, with which those of the peers are compared.
 func (t *Tracker) ObserveOwnDisk(latency time.Duration) { t.diskLatency = latency }
 
-// HasSlowDisk reports whether the disk of p is so much slower than the local one that p must not lead.
+// HasSlowDisk reports whether the disk of p is so much slower than the local one that p counts as failed.
 func (t *Tracker) HasSlowDisk(p *Peer) bool { return t.isMuchSlower(p.GetDiskLatency(), t.diskLatency) }
 
 // HasSlowOwnDisk reports whether a responsive voter has a much faster disk than this producer.

@@ -156,6 +156,7 @@ func testScenario(t *testing.T, selected *scenario.Scenario) {
 	cluster := devnettest.Start(t, devnettest.Options{
 		WalletCount: walletCount, ProducerCount: cmp.Or(selected.ProducerCount, *producerCount),
 		HasLinkFaults: selected.NeedsLinkFaults(), LightGatewayCount: selected.LightGatewayCount,
+		MaxRoundTrip: selected.MaxRoundTrip.Duration,
 	})
 	summary := runScenario(t, cluster, selected, workload)
 	require.NoError(t, summary.Judge())

@@ -29,6 +29,11 @@ const (
 	roundTripAllowance = 30 * time.Millisecond
 	// minSlowDuration is how long a producer must be slow to become unfit. One stall of 80 ms does not suffice.
 	minSlowDuration = 125 * time.Millisecond
+	// A leader under a heavy load whose mean delay exceeds minOverloadDelay reports an overload for overloadDuration, which
+	// outlasts two turns. The delay of a turn is still in the mean for up to leadAftermath.
+	minOverloadDelay = 20 * time.Millisecond
+	overloadDuration = 10 * time.Second
+	leadAftermath    = time.Second
 	// The first probation lasts minProbation. Each one doubles the next, up to maxProbation.
 	minProbation = 3 * time.Second
 	maxProbation = 96 * time.Second
@@ -44,7 +49,9 @@ const (
 //     alike makes none unfit.
 //  3. A leader has more work than a follower. So a producer goes on reporting the delay of its last turn, and a
 //     successor that is just as slow under the same load keeps the lead.
-//  4. An unfit producer is fit again after a probation, which elapses only while its latency is under half of the limit.
+//  4. The delay of an overload grows faster than that report. So while a peer reports an overload, the delay of a turn
+//     makes no producer unfit. An overload then costs one early handover, which shows that no producer is the cause.
+//  5. An unfit producer is fit again after a probation, which elapses only while its latency is under half of the limit.
 type Monitor struct {
 	interval   time.Duration
 	observedAt monotime.Time
@@ -54,6 +61,8 @@ type Monitor struct {
 	slowDuration time.Duration
 	// isSlow is set from the verdict until the latency is within its limit.
 	isSlow bool
+	// These are the ends of overloadDuration and of leadAftermath.
+	overloadedUntil, leadAftermathUntil monotime.Time
 	// probation is the remainder of the current probation, or 0 for a fit producer.
 	probation, nextProbation time.Duration
 }
@@ -67,6 +76,8 @@ type Observation struct {
 	HasReference bool
 	// RoundTrip is that to the nearest quorum, and ReferenceRoundTrip the greatest in the nearest quorum of peers.
 	RoundTrip, ReferenceRoundTrip time.Duration
+	// IsLoadHeavy is set if the chain's load may be more than a leader can take. IsPeerOverloaded is IsOverloaded of any peer.
+	IsLoadHeavy, IsPeerOverloaded bool
 	IsLeading                     bool
 }
 
@@ -94,7 +105,7 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 	delay := min(multiplyByRatio(observation.Delay-growth/2, growth, max(elapsed, 1)), m.scale(MaxDelay))
 	m.meanDelay += multiplyByRatio(delay-m.meanDelay, elapsed, elapsed+m.scale(meanWindow))
 	if observation.IsLeading {
-		m.leadDelay = m.meanDelay
+		m.observeTurn(observation.IsLoadHeavy)
 	} else {
 		m.leadDelay -= multiplyByRatio(m.leadDelay, elapsed, elapsed+m.scale(leadWindow))
 	}
@@ -111,9 +122,10 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 	hasLasted := m.slowDuration >= m.scale(minSlowDuration)+distance/2
 	// The mean of a new leader includes its waits for the previous one's entries, which ended with the handover.
 	isSlow := hasLasted && (!observation.IsLeading || observation.Delay+distance > limit)
+	isExcused := observation.IsPeerOverloaded && now < m.leadAftermathUntil && distance <= limit
 	m.isSlow = m.isSlow || isSlow
 	switch {
-	case m.IsFit() && isSlow:
+	case m.IsFit() && isSlow && !isExcused:
 		m.probation, m.nextProbation = m.nextProbation, min(2*m.nextProbation, m.scale(maxProbation))
 	case m.IsFit():
 		m.nextProbation = max(m.nextProbation-elapsed/probationDecayDivisor, m.scale(minProbation))
@@ -124,6 +136,17 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 		m.probation = max(m.probation, m.nextProbation/2)
 	}
 }
+
+func (m *Monitor) observeTurn(isLoadHeavy bool) {
+	m.leadDelay = m.meanDelay
+	m.leadAftermathUntil = m.observedAt + m.scale(leadAftermath)
+	if isLoadHeavy && m.meanDelay > m.scale(minOverloadDelay) {
+		m.overloadedUntil = m.observedAt + m.scale(overloadDuration)
+	}
+}
+
+// IsOverloaded reports whether the producer has recently been too slow for a heavy load as the leader.
+func (m *Monitor) IsOverloaded() bool { return m.observedAt < m.overloadedUntil }
 
 // IsFit reports whether the producer should take its turns.
 func (m *Monitor) IsFit() bool { return m.probation == 0 }

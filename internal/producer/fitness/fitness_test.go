@@ -78,3 +78,47 @@ func TestWaitBeforeATurnMakesNoLeaderUnfit(t *testing.T) {
 		t.Fatal("a slow leader is fit after 250ms")
 	}
 }
+
+func TestOverloadCostsOneEarlyHandover(t *testing.T) {
+	for _, isLoadHeavy := range []bool{true, false} {
+		first, second, leading := New(0, time.Second), New(0, time.Second), slow
+		leading.IsLeading = true
+		leading.IsLoadHeavy = isLoadHeavy
+		observeUntilChange(&first, leading, time.Second)
+		leading.Delay = MaxDelay
+		leading.IsPeerOverloaded = first.IsOverloaded()
+		observeUntilChange(&second, leading, 4*time.Second)
+		if first.IsFit() || second.IsFit() != isLoadHeavy {
+			t.Errorf("heavy load %t: the first leader is fit: %t, the second: %t", isLoadHeavy, first.IsFit(), second.IsFit())
+		}
+	}
+}
+
+func TestOverloadExcusesNeitherAFollowerNorADistance(t *testing.T) {
+	starved, distant := slow, healthy
+	distant.IsLeading = true
+	distant.RoundTrip = 160 * time.Millisecond
+	for _, observation := range []Observation{starved, distant} {
+		m := New(0, time.Second)
+		observation.IsPeerOverloaded = true
+		observeUntilChange(&m, observation, 250*time.Millisecond)
+		if m.IsFit() {
+			t.Errorf("%+v is fit after 250ms", observation)
+		}
+	}
+}
+
+func TestOnlyTheExcessOverThePeersRoundTripCounts(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip, reference time.Duration
+		isFit                bool
+	}{{39, 0, true}, {45, 0, false}, {180, 150, true}, {200, 150, false}, {10, 150, true}} {
+		m, observation := New(0, time.Second), healthy
+		observation.RoundTrip = test.roundTrip * time.Millisecond
+		observation.ReferenceRoundTrip = test.reference * time.Millisecond
+		observeUntilChange(&m, observation, time.Second)
+		if m.IsFit() != test.isFit {
+			t.Errorf("%+v: fit is %t, expected %t", observation, m.IsFit(), test.isFit)
+		}
+	}
+}

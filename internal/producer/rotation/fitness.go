@@ -10,6 +10,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
+// heavyPaymentRate is the number of payments per second below which no delay is attributed to the load.
+const heavyPaymentRate = 10_000
+
 // replicationLag times one committed position at a time, from when this producer heard of it until it is on its disk.
 type replicationLag struct {
 	position chain.Position
@@ -29,6 +32,12 @@ func (l *replicationLag) measure(now monotime.Time, committed, stored chain.Posi
 // The owner calls it before Step.
 func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
 	observation := fitness.Observation{Delay: delay, IsLeading: m.Role() != RoleFollower}
+	paymentCount := max(m.tree.Final().Count, m.head.Count)
+	observation.IsLoadHeavy = float64(paymentCount) >= heavyPaymentRate*m.timeouts.Interval.Seconds()
+	// An overloaded peer may well be silent for a while.
+	observation.IsPeerOverloaded = m.peers.HasAny(func(p *tracker.Peer) bool {
+		return p.Status != nil && p.Status.IsOverloaded && now-p.Link.GetLastArrival() < m.timeouts.BackoffReset
+	})
 	lag := m.lag.measure(now, m.finality.Committed(), m.acceptor.Durable().Accepted)
 	if leader := m.peers.Get(m.members.GetEpochOwner(m.finality.Committed().Epoch)); leader != nil && m.IsVoter() {
 		// Another follower may report a commit before the entry has crossed a slow link, which the succession judges.
@@ -90,18 +99,29 @@ func (m *Machine) getRank(now monotime.Time) tracker.Rank {
 	return tracker.NewRank(m.isResigned || m.peers.HasSlowOwnDisk(now), m.GetFitness(), m.leaderPriority)
 }
 
-// rankSuccessor returns the rank of p, which is that of a probation if this leader has measured what p cannot have
-// reported yet: a slow link delays the verdict too, and only a leader learns that the gateways do not reach it.
+// rankSuccessor returns the rank of p as the successor of this leader.
 func (m *Machine) rankSuccessor(now monotime.Time, p *tracker.Peer) tracker.Rank {
-	isDoubtful := p.Link.GetNetRoundTrip()-m.getQuorumRoundTrip(now) > m.timeouts.MaxHandoverDetour
+	switch {
+	case p.Status.Fitness >= wire.FitnessSlow:
+		// Only a leader that must go gains by that handover. Slow producers would otherwise pass the lead between them
+		// before a distant, fit one has acknowledged any of their epochs.
+		return tracker.RankLastResort
+	case m.isVerdictDoubtful(now, p):
+		return tracker.NewRank(false, wire.FitnessProbation, p.Status.LeaderPriority)
+	default:
+		return tracker.GetRank(p.Status)
+	}
+}
+
+// isVerdictDoubtful reports whether this leader has measured what p cannot have reported yet. A slow link delays the
+// verdict too, and only a leader learns that the gateways do not reach it.
+func (m *Machine) isVerdictDoubtful(now monotime.Time, p *tracker.Peer) bool {
 	if m.relays.isRelayed {
-		isDoubtful = !m.relays.isRelay(now, p.Index)
+		return !m.relays.isRelay(now, p.Index)
 	}
-	verdict := p.Status.Fitness
-	if isDoubtful {
-		verdict = max(verdict, wire.FitnessProbation)
-	}
-	return tracker.NewRank(p.Status.Resigned, verdict, p.Status.LeaderPriority)
+	reference, _ := m.peers.GetQuorumValue(now, m.members.QuorumSize(), getReportedRoundTrip)
+	excess := max(getNetRoundTrip(p)-m.getQuorumRoundTrip(now), getReportedRoundTrip(p)-reference)
+	return excess > m.timeouts.MaxHandoverDetour
 }
 
 func (m *Machine) describeEarlyHandover(now monotime.Time) string {

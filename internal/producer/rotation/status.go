@@ -143,6 +143,7 @@ func (m *Machine) fillElection(now monotime.Time, status *wire.PeerStatus) {
 	}
 	status.Resigned = m.isResigned
 	status.Fitness = m.GetFitness()
+	status.IsOverloaded = m.fitness.IsOverloaded()
 	status.LeaderPriority = m.leaderPriority
 	status.NextHandover = m.PlanHandover(now)
 	status.QuorumRoundTrip = monotime.ToMicroseconds(m.getQuorumRoundTrip(now))

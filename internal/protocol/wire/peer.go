@@ -78,6 +78,8 @@ type PeerStatus struct {
 	Delay           Microseconds `proto:"13"`
 	Fitness         Fitness      `proto:"14"`
 	QuorumRoundTrip Microseconds `proto:"45"`
+	// IsOverloaded is set by a producer that has recently been too slow for a heavy load as the leader.
+	IsOverloaded bool `proto:"49"`
 	// LeaderPriority is the sender's chain.SettingLeaderPriority, so that producers at different heights agree on it.
 	LeaderPriority uint8 `proto:"46"`
 	// EchoDelay is the time since the status with EchoClock arrived.

@@ -106,6 +106,8 @@ func (c *cluster) requireRotation() {
 		c.requireTurns(c.listPreferred(c.producers))
 		return
 	}
+	// The profiles with a lower limit have no slow producers.
+	c.maxSealGap = promisedSealGap
 	others := (c.producers | c.gateways) &^ slow
 	delay := c.drawDuration(80*time.Millisecond, 150*time.Millisecond)
 	heal := c.addLinkFault("delay", linkFault{from: slow, to: others, isTwoWay: true, delay: delay})

@@ -53,7 +53,7 @@ type Timeouts struct {
 	SlowRoundTrip time.Duration
 	// DistantRoundTrip is the round trip between producers from which a leader plans the end of its blocks and turns.
 	DistantRoundTrip time.Duration
-	// MaxHandoverDetour is the most by which a leader's round trip to a fit successor exceeds that to a quorum.
+	// MaxHandoverDetour is the excess of a successor's round trips from which a leader does not wait for its verdict.
 	MaxHandoverDetour time.Duration
 	// SealCutoff is how long before a seal a leader with a distant quorum leaves new payments to the next block. A
 	// certificate takes one write more than the finality of a seal, so they would get no preconfirmation.

@@ -44,6 +44,8 @@ type Scenario struct {
 	ProducerCount int `toml:"producers"`
 	// LightGatewayCount is the number of light gateways for which the steps are written.
 	LightGatewayCount int `toml:"light_gateways"`
+	// MaxRoundTrip is the chain's setting for which the targets are written, or 0 for the default.
+	MaxRoundTrip Duration `toml:"max_round_trip"`
 	// Outage is the length of the scenario's long fault, which a caller may change.
 	Outage Duration `toml:"outage"`
 	// Repeats makes the steps run again and again until Outage has passed.

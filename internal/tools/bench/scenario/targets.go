@@ -30,6 +30,13 @@ type Targets struct {
 	WorstSecondP99 *Duration `toml:"worst_second_p99"`
 	// MeasuredP99 is that of the payments between the first and the last measured step.
 	MeasuredP99 *Duration `toml:"measured_p99"`
+	// MeasuredP99OtherGateways leaves out those that are planned for a faulty node.
+	MeasuredP99OtherGateways *Duration `toml:"measured_p99_other_gateways"`
+	// MeasuredPreconfirmed is the share of them whose answer is a preconfirmation.
+	MeasuredPreconfirmed *float64 `toml:"measured_preconfirmed"`
+	// WorstFaultSecondP99 is the worst p99 of the second that starts with an action.
+	WorstFaultSecondP99 *Duration `toml:"worst_fault_second_p99"`
+	MissCount           *int      `toml:"misses"`
 	// HotSenderRecovery counts from the first preconfirmation after each measured action.
 	HotSenderRecovery *Duration `toml:"hot_sender_recovery"`
 	UnfundedRefusal   *Duration `toml:"unfunded_refusal"`
@@ -75,6 +82,10 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addTime("All readers caught up", t.ReadersCaughtUp, measureWorst(measureCatchUp))
 	addTime("p99 of the worst second", t.WorstSecondP99, measureWorst(measureWorstSecond))
 	addTime("p99 between the measured steps", t.MeasuredP99, func() report.Milliseconds { return measureP99Between(history, measured) })
+	addTime("p99 on the other gateways between the measured steps", t.MeasuredP99OtherGateways,
+		func() report.Milliseconds { return measureUnaffectedP99Between(history, measured) })
+	addTime("p99 of the worst second after an action", t.WorstFaultSecondP99,
+		func() report.Milliseconds { return measureWorstFaultSecond(history) })
 	addTime("All failed payments of the hot sender confirmed", t.HotSenderRecovery, measureWorst(measureHotSenderRecovery))
 	addTime("Slowest refusal of a payment that lacks funds", t.UnfundedRefusal, func() report.Milliseconds { return measureUnfundedRefusal(history) })
 	addTime("Voids visible", t.VoidVisible, func() report.Milliseconds { return summary.WorstVoidDelay })
@@ -84,6 +95,7 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 		}
 	}
 	addCount("Voided preconfirmations", t.VoidCount, summary.VoidedCount)
+	addCount("Misses", t.MissCount, int(summary.Latency.MissCount))
 	unmeasured := &report.Latency{P99: report.Miss}
 	recentReads, oldReads := cmp.Or(summary.ReadLatency, unmeasured), cmp.Or(summary.OldReadLatency, new(report.Latency))
 	addTime("p99 of reads", t.ReadP99, func() report.Milliseconds { return max(recentReads.P99, oldReads.P99) })
@@ -96,21 +108,30 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addRatio := func(name string, target *float64, measure func() float64) {
 		if target != nil {
 			ratio := measure()
-			findings = append(findings, checker.Finding{Name: name, Measured: fmt.Sprintf("%.2f", ratio), Target: fmt.Sprintf("%.2f", *target), IsMet: ratio >= *target})
+			findings = append(findings, checker.Finding{Name: name, Measured: fmt.Sprintf("%.3f", ratio), Target: fmt.Sprintf("%.3f", *target), IsMet: ratio >= *target})
 		}
 	}
 	addRatio("Confirmed rate in the overload over the initial rate", t.OverloadGoodput, func() float64 { return measureOverloadGoodput(history.Payments) })
+	addRatio("Preconfirmed share between the measured steps", t.MeasuredPreconfirmed,
+		func() float64 { return measurePreconfirmedShare(history, measured) })
 	addRatio("Emptiest block over the median block", t.BlockFullness, func() float64 {
 		return float64(summary.Blocks.MinPayments) / float64(max(summary.Blocks.MedianPayments, 1))
 	})
 	return findings
 }
 
-func measureUnaffectedP99(history *checker.History) report.Milliseconds {
+// listFaultyNodes returns, for each node, whether the first list of an action names it.
+func listFaultyNodes(history *checker.History) []bool {
 	isFaulty := make([]bool, len(history.Nodes))
 	for index, node := range history.Nodes {
-		isFaulty[index] = slices.ContainsFunc(history.Faults, func(fault checker.Fault) bool { return slices.Contains(fault.From, node.Name) })
+		namesNode := func(fault checker.Fault) bool { return slices.Contains(fault.From, node.Name) }
+		isFaulty[index] = slices.ContainsFunc(history.Faults, namesNode)
 	}
+	return isFaulty
+}
+
+func measureUnaffectedP99(history *checker.History) report.Milliseconds {
+	isFaulty := listFaultyNodes(history)
 	return report.MeasureLatency(history.Payments, func(payment *checker.Payment) bool {
 		return !isFaulty[payment.PlannedNode] && payment.Flags&checker.FlagLarge == 0
 	}).P99
@@ -134,15 +155,6 @@ func measureWorstSecond(history *checker.History, fault checker.Fault) (worst re
 		}).P99)
 	}
 	return worst
-}
-
-func measureP99Between(history *checker.History, measured []checker.Fault) report.Milliseconds {
-	if len(measured) < 2 {
-		return report.Miss
-	}
-	return report.MeasureLatency(history.Payments, func(payment *checker.Payment) bool {
-		return payment.ScheduledAt >= measured[0].InForceAt && payment.ScheduledAt < measured[len(measured)-1].InForceAt
-	}).P99
 }
 
 // measureHotSenderRecovery returns the time from the first preconfirmation after fault until the last confirmation

@@ -40,6 +40,8 @@ type Options struct {
 	GatewayCount  int
 	// LightGatewayCount of the gateways, the last ones, have no ledger.
 	LightGatewayCount int
+	// MaxRoundTrip is 0 for the default.
+	MaxRoundTrip time.Duration
 	// HasLinkFaults enables cut, delay, loss and freeze.
 	HasLinkFaults bool
 	// HasRaceDetector builds the nodes with -race even if the test is built without it.
@@ -87,6 +89,9 @@ func Start(t testing.TB, options Options) *Devnet {
 	}, options.Arguments...)
 	if options.LightGatewayCount > 0 {
 		d.arguments = append(d.arguments, "--light-gateways", strconv.Itoa(options.LightGatewayCount))
+	}
+	if options.MaxRoundTrip > 0 {
+		d.arguments = append(d.arguments, "--max-round-trip", options.MaxRoundTrip.String())
 	}
 	RemoveVoteNotesAtCleanup(t, d.Directory)
 	t.Cleanup(d.cleanUp)

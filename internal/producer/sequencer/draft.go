@@ -20,7 +20,7 @@ const effectsBuildWork = 4
 // draft is a batch that is executed and has no entry yet. It goes through three steps:
 //
 //  1. ExecuteBatch applies its payments to the ledger, which is then ahead of the chain's head.
-//  2. build copies, encodes and hashes them. That touches nothing but the draft, so any goroutine may run it.
+//  2. build lists their changes, and encodes and hashes them. That writes only the draft, so any goroutine may run it.
 //  3. TakeBatch signs the entry and appends it to the chain.
 //
 // Nothing about a draft leaves the producer before step 3, not even the refusals that were judged after its payments.
@@ -35,7 +35,9 @@ type draft struct {
 	// gasUsed is that of the block, and version is the state, after the payments.
 	gasUsed uint64
 	version ledger.Version
-	changes []ledger.Change
+	// build sets changes to the result of listChanges.
+	listChanges func() []ledger.Change
+	changes     []ledger.Change
 	// byteCount is the size of the payments' records.
 	byteCount int
 	hasLarge  bool
@@ -47,7 +49,10 @@ type draft struct {
 }
 
 func (d *draft) build() {
-	d.buildOnce.Do(func() { d.built.Store(chain.BuildBatch(d.header, d.payments, &d.accumulator)) })
+	d.buildOnce.Do(func() {
+		d.changes = d.listChanges()
+		d.built.Store(chain.BuildBatch(d.header, d.payments, &d.accumulator))
+	})
 }
 
 // estimateWork returns the work of build in plain transfers. A transfer of an envelope costs at least as much as one,
@@ -101,7 +106,7 @@ func (s *Sequencer) addDraft(header *chain.EntryHeader, byteCount int) {
 		previous = s.drafts[len(s.drafts)-1].version
 	}
 	added.version = s.chain.Ledger().Checkpoint()
-	added.changes = s.chain.Ledger().GetChanges(previous, added.version)
+	added.listChanges = s.chain.Ledger().DeferChanges(previous, added.version)
 	s.block.draftBytes += byteCount
 	s.drafts = append(s.drafts, added)
 }
@@ -174,7 +179,7 @@ func (s *Sequencer) DropDrafts() {
 		return
 	}
 	for _, dropped := range s.drafts {
-		// This cancels a build that has not begun, and waits for one that reads the payments.
+		// This cancels a build that has not begun, and waits for one that reads the payments and the ledger.
 		dropped.buildOnce.Do(func() {})
 		for _, request := range dropped.requests {
 			request.Payment.Effects = nil

@@ -11,6 +11,9 @@ const (
 	// 2^(n*skipLevelBits) journal positions, so a read follows at most 2^skipLevelBits links per level.
 	skipLevelCount = 5
 	skipLevelBits  = 5
+	// A previous record beyond nearDistance has left the CPU's cache, so a new one links to it on all levels without
+	// reading it. That adds at most one link for each nearDistance positions to a read.
+	nearDistance = 1 << 15
 
 	// createdFlag marks the undo record of an account that did not exist before.
 	createdFlag = 1 << 31
@@ -24,7 +27,8 @@ type undoRecord struct {
 	// subject is the account index, possibly with createdFlag; or a record's index with recordFlag; or noticeSubject.
 	subject uint32
 	// distances[n] leads back to the account's newest record in an earlier segment of level n, or is 0
-	// for none. So distances[0] leads to its previous record. A target may have been released.
+	// for none. So distances[0] leads to its previous record. A target may have been released. A link beyond
+	// nearDistance may skip less, and has a target of another subject if it stems from a stale newestUndo.
 	distances [skipLevelCount]uint32
 }
 
@@ -65,6 +69,19 @@ func (j *undoJournal) locateNewestUndo(record *accountRecord, minimum uint64) (p
 	return j.end - age, age-1 < j.end-minimum
 }
 
+// followLink returns the record that a link of undo, which is at position, leads to, or nil if its account has none
+// there at or after minimum.
+func (j *undoJournal) followLink(undo *undoRecord, level int, position, minimum uint64) (*undoRecord, uint64) {
+	target, isRetained := undo.findLinkTarget(level, position, minimum)
+	if !isRetained || j.getElement(target).getAccountIndex() != undo.getAccountIndex() {
+		return nil, 0
+	}
+	return j.getElement(target), target
+}
+
+// getNearStart returns the first position within nearDistance of the end.
+func (j *undoJournal) getNearStart() uint64 { return j.end - min(j.end-j.start, nearDistance) }
+
 // findOldestUndo returns the undo record that holds the value of an account at a readable version, or
 // nil if the account has not changed since.
 func (j *undoJournal) findOldestUndo(index uint32, record *accountRecord, at Version) *undoRecord {
@@ -73,8 +90,8 @@ func (j *undoJournal) findOldestUndo(index uint32, record *accountRecord, at Ver
 		return nil
 	}
 	for level := skipLevelCount - 1; level >= 0; {
-		if target, found := undo.findLinkTarget(level, position, uint64(at)); found {
-			undo, position = j.getElement(target), target
+		if earlier, target := j.followLink(undo, level, position, uint64(at)); earlier != nil {
+			undo, position = earlier, target
 		} else {
 			level--
 		}
@@ -124,15 +141,22 @@ func (l *Ledger) journalAccount(index uint32, record *accountRecord, isCreated b
 		record.newestUndo = uint32(l.journal.end)
 		return
 	}
-	previous, previousPosition := l.journal.findNewestUndo(index, record, l.journal.start)
+	readStart := min(l.journal.getNearStart(), uint64(l.checkpoint))
+	previous, previousPosition := l.journal.findNewestUndo(index, record, readStart)
 	if previous != nil && previousPosition >= uint64(l.checkpoint) {
 		return
 	}
+	farPosition, isRetained := l.journal.locateNewestUndo(record, l.journal.start)
 	position := l.journal.end
 	undo := l.beginUndo()
 	undo.before, undo.subject = record.Account, index
 	if isCreated {
 		undo.subject |= createdFlag
+	}
+	if isRetained && farPosition < readStart {
+		for level := range undo.distances {
+			undo.distances[level] = uint32(position - farPosition)
+		}
 	}
 	for level := 0; previous != nil && level < skipLevelCount; level++ {
 		if shift := level * skipLevelBits; position>>shift != previousPosition>>shift {
@@ -226,45 +250,6 @@ func (l *Ledger) Release(oldest Version) {
 	// The array of the chunks still refers to the dropped ones, and would retain them.
 	l.journal.chunks = slices.Clone(l.journal.chunks)
 	l.publishTables()
-}
-
-// GetChanges returns one Change for each account or record that was written between two checkpoints, in the order
-// of first write. It panics if either is released or in the future.
-func (l *Ledger) GetChanges(from, to Version) []Change {
-	defer runtime.KeepAlive(l)
-	l.requireReadable(from)
-	l.requireReadable(to)
-	if from >= to {
-		return nil
-	}
-	changes := make([]Change, 0, to-from)
-	// The accounts of the newest changes are in the CPU's cache, and have their values at that version.
-	isNewest := uint64(to) == l.journal.end
-	for position := uint64(from); position < uint64(to); position++ {
-		if !isNewest && (position-uint64(from))%prefetchCount == 0 {
-			l.loadJournaledRecords(position, min(position+prefetchCount, uint64(to)))
-		}
-		undo := l.journal.getElement(position)
-		if _, isRepeat := undo.findLinkTarget(0, position, uint64(from)); isRepeat || undo.subject == noticeSubject {
-			continue
-		}
-		index := undo.getAccountIndex()
-		record := l.getSubject(index)
-		after := &record.Account
-		if !isNewest {
-			after = l.readAccount(index, to)
-		}
-		changes = changes[:len(changes)+1]
-		change := &changes[len(changes)-1]
-		change.Address = record.address
-		change.Before = undo.before
-		change.After = *after
-		if index&recordFlag != 0 {
-			change.Before = clearDeletedRecord(change.Before)
-			change.After = clearDeletedRecord(change.After)
-		}
-	}
-	return changes
 }
 
 // checkReadable returns an ErrVersionUnavailable that names the readable range, or nil.

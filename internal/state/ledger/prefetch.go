@@ -44,17 +44,17 @@ func (t *accountTable) prefetchSlots(index *accountIndex, first uint32, hashes [
 	return hashes
 }
 
-// loadNewestUndos takes at most PrefetchPaymentCount hints. It first collects the retained positions, because a
+// loadNewestUndos takes at most PrefetchPaymentCount hints. It first collects the near positions, because a
 // mispredicted branch between two loads would keep their misses from overlapping.
 //
 //go:noinline
 func (l *Ledger) loadNewestUndos(hints []accountHints) (sum uint32) {
 	var positions [prefetchCount + 1]uint64
-	count := 0
+	count, nearStart := 0, l.journal.getNearStart()
 	for _, hint := range hints {
 		for _, index := range [...]uint32{hint.sender, hint.receiver} {
 			var isRetained bool
-			positions[count], isRetained = l.journal.locateNewestUndo(l.accounts.getRecord(index), l.journal.start)
+			positions[count], isRetained = l.journal.locateNewestUndo(l.accounts.getRecord(index), nearStart)
 			count += convertToInt(isRetained)
 		}
 	}
@@ -74,18 +74,6 @@ func convertToInt(value bool) int {
 		return 1
 	}
 	return 0
-}
-
-// loadJournaledRecords loads the accounts of the undo records from first up to end.
-//
-//go:noinline
-func (l *Ledger) loadJournaledRecords(first, end uint64) (sum uint32) {
-	for position := first; position < end; position++ {
-		if undo := l.journal.getElement(position); undo.subject != noticeSubject {
-			sum += l.getSubject(undo.getAccountIndex()).newestUndo
-		}
-	}
-	return sum
 }
 
 // accountHints holds the likely indexes of the sender and the receiver of a payment. Any value is safe.

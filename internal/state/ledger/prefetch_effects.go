@@ -86,7 +86,7 @@ func (g *hashGroup) load(l *Ledger, table *accountTable) (sum uint32) {
 		sum += record.newestUndo
 	}
 	for _, record := range records[:len(hashes)] {
-		if position, isRetained := l.journal.locateNewestUndo(record, l.journal.start); isRetained {
+		if position, isRetained := l.journal.locateNewestUndo(record, l.journal.getNearStart()); isRetained {
 			sum += l.journal.getElement(position).subject
 		}
 	}

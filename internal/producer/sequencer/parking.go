@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sort"
@@ -41,6 +42,8 @@ type parking struct {
 	// bySender is keyed by chain.Payment.GetNonceOwner, so each nonce key of an account counts as a sender.
 	bySender     map[common.Address]parkedSender
 	small, large parkingUsage
+	// bucketCounts counts the requests by two bytes of their key in bySender, which spares most senders the lookup.
+	bucketCounts [1 << 12]int32
 	// unfundedCount counts the requests that lack funds.
 	unfundedCount int
 	// nextDeadline is at most the earliest deadline of a parked request.
@@ -161,9 +164,14 @@ func (p *parking) isFull(request *Request, queueLength, slackBytes int) bool {
 		request.isUnknownSender && usage.unknownBytes >= maxParkedUnknownBytes+slackBytes
 }
 
+func (p *parking) getBucketCount(sender common.Address) *int32 {
+	return &p.bucketCounts[int(binary.BigEndian.Uint16(sender[common.AddressLength-2:]))%len(p.bucketCounts)]
+}
+
 func (p *parking) account(request *Request, sign int) {
 	usage := p.getUsage(request)
 	request.isParked = sign > 0
+	*p.getBucketCount(request.Payment.GetNonceOwner()) += int32(sign)
 	if usage.originBytes == nil {
 		usage.originBytes = map[wire.NodeID]int{}
 	}
@@ -193,9 +201,16 @@ func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destinat
 
 // resumeSuccessors records that the payment of sender with nonce has executed.
 func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, nonce uint64, destination *inbox) {
-	if parked, isParked := p.bySender[sender]; isParked {
+	if *p.getBucketCount(sender) == 0 {
+		return
+	}
+	parked, isParked := p.bySender[sender]
+	isDue := isParked && parked.requests[0].Payment.Nonce <= nonce+1
+	if isParked && (parked.activeAt != now || parked.executedAt != now) {
 		parked.activeAt, parked.executedAt = now, now
 		p.bySender[sender] = parked
+	}
+	if isDue {
 		p.resumeWhile(now, sender, destination, func(request *Request) bool { return request.Payment.Nonce <= nonce+1 })
 	}
 }

@@ -50,7 +50,12 @@ func (l *Ledger) Check(payment *chain.Payment) error {
 func (l *Ledger) Execute(payment *chain.Payment) error {
 	defer runtime.KeepAlive(l)
 	hints := l.prefetched.takeHints()
-	if !l.isValidPlainTransfer(payment, &hints) {
+	if l.isValidPlainTransfer(payment, &hints) {
+		fee := l.block.ComputeFee(payment.GasUsed)
+		if l.tryApplyTransfer(&plainTransfer{&payment.Sender, &payment.To, payment.Nonce, &payment.Value, &fee}, hints) {
+			return nil
+		}
+	} else {
 		computed, err := l.runRule(&l.executor, payment)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,14 +33,14 @@ func makeAddress(index uint64) (address common.Address) {
 	return address
 }
 
-// drawRequests returns a block's transfers, with the size of signed ones.
-func drawRequests(drawAccount func() uint64, nonces []uint32) []Request {
+// drawRequests returns a block's transfers, which all have a copy of raw.
+func drawRequests(raw []byte, drawAccount func() uint64, nonces []uint32) []Request {
 	requests := make([]Request, benchmarkBlockPaymentCount)
 	for index := range requests {
 		sender := drawAccount()
 		payment := &chain.Payment{
-			Raw: make([]byte, 115), Sender: makeAddress(sender), To: makeAddress(drawAccount()), Value: uint256.Int{1}, Nonce: uint64(nonces[sender]), GasUsed: 21_000,
-			FeeCap: math.MaxUint64,
+			Raw: slices.Clone(raw), Sender: makeAddress(sender), To: makeAddress(drawAccount()), Value: uint256.Int{1},
+			Nonce: uint64(nonces[sender]), GasUsed: 21_000, FeeCap: math.MaxUint64,
 		}
 		nonces[sender]++
 		requests[index].Submission = wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment}
@@ -75,6 +76,7 @@ func BenchmarkLeader(b *testing.B) {
 	// The embedded gateway reads the same ledger, and needs the states of the final blocks of its window.
 	reader, seals := s.chain.Share(), []*chain.Entry{s.chain.Final()}
 	s.Open(3, false, nil)
+	raw := network.SignPayment(0, 0, common.Address{1}, 1, nil).Raw
 	zipf := rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1)
 	drawZipf := func() uint64 { return zipf.Uint64() * 1_000_003 % benchmarkAccountCount }
 	drawUniform := func() uint64 { return random.Uint64N(benchmarkAccountCount) }
@@ -88,7 +90,7 @@ func BenchmarkLeader(b *testing.B) {
 			batchLength := traffic.batchLength
 			for b.Loop() {
 				b.StopTimer()
-				requests := drawRequests(traffic.drawAccount, nonces)
+				requests := drawRequests(raw, traffic.drawAccount, nonces)
 				b.StartTimer()
 				for ; len(requests) > 0; requests = requests[batchLength:] {
 					for roots.GetBacklogCount() >= maxRootBacklogCount {

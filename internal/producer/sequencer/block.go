@@ -98,7 +98,7 @@ func (s *Sequencer) accumulate(paymentCount int) {
 			continue
 		}
 		paymentCount -= entry.EstimateWork()
-		s.block.accumulator.AddPayments(entry.Payments())
+		s.block.accumulator.AddBatch(entry)
 		for run := range entry.Runs() {
 			s.block.byteCount += len(run.Records)
 		}

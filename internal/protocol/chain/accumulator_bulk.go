@@ -42,13 +42,34 @@ func convertToArrays(hashes []common.Hash) [][common.HashLength]byte {
 // AddPayments is Add for the leaf of each payment. It returns the roots of the aligned subtrees of SubtreeLeafCount
 // leaves that the payments complete, concatenated.
 func (a *Accumulator) AddPayments(payments []Payment) (subtreeRoots []byte) {
+	return a.addLeaves(len(payments), func(leaves []common.Hash, first int) {
+		computeLeaves(leaves, payments[first:][:len(leaves)])
+	})
+}
+
+// addHashes is AddPayments for the hashes of payments without Effects.
+func (a *Accumulator) addHashes(hashes []common.Hash) (subtreeRoots []byte) {
+	return a.addLeaves(len(hashes), func(leaves []common.Hash, first int) { copy(leaves, hashes[first:]) })
+}
+
+// AddBatch is AddPayments for those of batch. It decodes them only if one has Effects.
+func (a *Accumulator) AddBatch(batch *Entry) {
+	if batch.hasPayments.Load() || len(batch.Records().effectRows) > 0 {
+		a.AddPayments(batch.Payments())
+	} else {
+		a.addHashes(batch.Records().Hashes())
+	}
+}
+
+// addLeaves adds leafCount leaves in groups. fillGroup sets those from the index first on.
+func (a *Accumulator) addLeaves(leafCount int, fillGroup func(leaves []common.Hash, first int)) (subtreeRoots []byte) {
 	buffers := levelBufferPool.Get().(*levelBuffers)
 	defer levelBufferPool.Put(buffers)
-	for len(payments) > 0 {
-		count := min(len(payments), leafGroupCount-int(a.count%leafGroupCount))
-		computeLeaves(buffers[0][1:], payments[:count])
+	for first := 0; first < leafCount; {
+		count := min(leafCount-first, leafGroupCount-int(a.count%leafGroupCount))
+		fillGroup(buffers[0][1:][:count], first)
 		subtreeRoots = a.addLeafGroup(buffers, count, subtreeRoots)
-		payments = payments[count:]
+		first += count
 	}
 	return subtreeRoots
 }

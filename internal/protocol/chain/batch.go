@@ -35,7 +35,7 @@ func GetBatchRecordBytes(payment *Payment) int {
 // accumulator holds the earlier payments of the block; NewBatch adds the new payments to both.
 // No payment may have Effects in a block of ProtocolVersion1.
 func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator, signer Signer) *Entry {
-	return BuildBatch(header, payments, accumulator).Sign(signer)
+	return buildDecodedBatch(header, payments, accumulator).appendSignature(signer)
 }
 
 // UnsignedBatch is a batch that lacks only its signature.
@@ -44,12 +44,27 @@ type UnsignedBatch struct{ entry *Entry }
 // Sign completes the batch. Call it once.
 func (u *UnsignedBatch) Sign(signer Signer) *Entry { return u.entry.appendSignature(signer) }
 
-// BuildBatch does all the work of NewBatch that needs no key.
+// BuildBatch does all the work of NewBatch that needs no key. Unless a payment has Effects, the batch keeps no decoded
+// payments, which would take more memory than its encoding, and which the collector would have to scan.
 func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator) *UnsignedBatch {
-	copies := make([]Payment, len(payments))
-	bodyBytes := 0
+	hashes, gasUsed := make([]common.Hash, len(payments)), uint64(0)
 	for index, payment := range payments {
-		bodyBytes += GetBatchRecordBytes(payment)
+		if payment.Effects != nil {
+			return &UnsignedBatch{buildDecodedBatch(header, payments, accumulator)}
+		}
+		hashes[index] = payment.Hash
+		gasUsed += payment.GasUsed
+	}
+	header.GasUsed += gasUsed
+	entry := encodeBatch(header, payments, accumulator.addHashes(hashes), accumulator, func(int, []byte) {})
+	entry.knownHashes = hashes
+	return &UnsignedBatch{entry}
+}
+
+// buildDecodedBatch returns an unsigned batch that has copies of payments.
+func buildDecodedBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator) *Entry {
+	copies := make([]Payment, len(payments))
+	for index, payment := range payments {
 		copies[index] = *payment
 		if payment.Effects != nil {
 			copies[index].setRecordedEffects(payment.Raw, payment.Effects)
@@ -59,7 +74,23 @@ func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulato
 		header.GasUsed += copies[index].GasUsed
 		copies[index].CumulativeGasUsed = header.GasUsed
 	}
-	subtreeRoots := accumulator.AddPayments(copies)
+	setRaw := func(index int, raw []byte) { copies[index].Raw = raw }
+	entry := encodeBatch(header, payments, accumulator.AddPayments(copies), accumulator, setRaw)
+	entry.decodeOnce.Do(func() { entry.payments = copies })
+	entry.hasPayments.Store(true)
+	return entry
+}
+
+// encodeBatch returns an unsigned batch. header.GasUsed and accumulator include payments. handleRaw gets each
+// transaction as a part of the entry.
+func encodeBatch(
+	header EntryHeader, payments []*Payment, subtreeRoots []byte, accumulator *Accumulator,
+	handleRaw func(index int, raw []byte),
+) *Entry {
+	bodyBytes := 0
+	for _, payment := range payments {
+		bodyBytes += GetBatchRecordBytes(payment)
+	}
 	header.Count += uint32(len(payments))
 	header.PaymentsRoot = accumulator.Root()
 
@@ -73,18 +104,14 @@ func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulato
 		buffer = append(buffer, payment.Sender[:]...)
 		buffer = binary.BigEndian.AppendUint32(buffer, length)
 		buffer = append(buffer, payment.Raw...)
-		copies[index].Raw = buffer[len(buffer)-len(payment.Raw) : len(buffer) : len(buffer)]
+		handleRaw(index, slices.Clip(buffer[len(buffer)-len(payment.Raw):]))
 		if payment.Effects != nil {
 			buffer = appendEffects(buffer, &header, payment.Effects)
 		}
 	}
 	buffer = appendOptionalSection(buffer, sectionOrigins, origins)
 	buffer = appendOptionalSection(buffer, sectionSubtreeRoots, subtreeRoots)
-	buffer = appendHashPrefixes(buffer, copies)
-	entry := newUnsignedEntry(header, buffer)
-	entry.decodeOnce.Do(func() { entry.payments = copies })
-	entry.hasPayments.Store(true)
-	return &UnsignedBatch{entry}
+	return newUnsignedEntry(header, appendHashPrefixes(buffer, payments))
 }
 
 func appendEffects(buffer []byte, header *EntryHeader, recorded *effects.Effects) []byte {

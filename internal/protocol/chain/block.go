@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
-
 	"github.com/zamora-pay/zanzibar/internal/base/rlplist"
 )
 
@@ -95,28 +93,13 @@ func IteratePayments(entries []*Entry) iter.Seq2[uint32, *Payment] {
 	}
 }
 
-// ScanPayments is Payments for a caller that keeps no payment: each is valid only until the next. It leaves no decoded
-// batch in memory.
+// ScanPayments is Payments with a PaymentPeeker, so each payment is incomplete, and valid only until the next.
 func (b *Block) ScanPayments() iter.Seq2[uint32, *Payment] {
 	return func(yield func(uint32, *Payment) bool) {
-		var scratch Payment
-		var scratchEffects effects.Effects
+		var peeker PaymentPeeker
 		for _, entry := range b.Entries {
-			var count int
-			isDecoded := entry.hasPayments.Load()
-			if isDecoded {
-				count = len(entry.payments)
-			} else {
-				count = len(entry.Records().Hashes())
-			}
-			for row := range count {
-				payment := &scratch
-				if isDecoded {
-					payment = &entry.payments[row]
-				} else {
-					entry.records.decodeInto(row, &entry.records.Hashes()[row], payment, &scratchEffects)
-				}
-				if !yield(entry.FirstIndex+uint32(row), payment) {
+			for row := range entry.CountRows() {
+				if !yield(entry.FirstIndex+uint32(row), peeker.Peek(entry, row)) {
 					return
 				}
 			}

@@ -60,6 +60,9 @@ type Entry struct {
 	// hasPayments is set once payments is.
 	hasPayments atomic.Bool
 
+	// knownHashes holds the hashes of the payments of a batch from BuildBatch that is not decoded.
+	knownHashes []common.Hash
+
 	scanOnce  sync.Once
 	scanError error
 	records   *RecordTable

@@ -88,7 +88,9 @@ func (e *Entry) buildRecordTable() (*RecordTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e.hasPayments.Load() {
+	if e.knownHashes != nil {
+		table.hashes.fill(func() []common.Hash { return e.knownHashes })
+	} else if e.hasPayments.Load() {
 		table.hashes.fill(func() []common.Hash {
 			hashes := make([]common.Hash, len(e.payments))
 			for row := range hashes {

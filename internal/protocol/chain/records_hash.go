@@ -52,7 +52,7 @@ func measureHashPrefixes(paymentCount int) int {
 }
 
 // appendHashPrefixes appends sectionHashPrefixes, unless payments are too few.
-func appendHashPrefixes(buffer []byte, payments []Payment) []byte {
+func appendHashPrefixes(buffer []byte, payments []*Payment) []byte {
 	contentBytes := measureHashPrefixes(len(payments))
 	if contentBytes == 0 {
 		return buffer

@@ -74,18 +74,17 @@ func appendTransaction(_ *chain.ReceiptEncoder, buffer []byte, payment *chain.Pa
 }
 
 func (b *trieBuilder) addEntry(batch *chain.Entry, _ []ledger.Change) {
-	payments := batch.Payments()
-	if len(payments) == 0 {
+	rowCount, firstLeafRow, first := batch.CountRows(), 0, &b.hashers[0]
+	if rowCount == 0 {
 		return
 	}
-	leaves := payments
 	if b.Count == 0 {
-		b.First = b.appendValue(&b.hashers[0].receipts, nil, &payments[0])
-		leaves = payments[1:]
+		b.First = b.appendValue(&first.receipts, nil, first.peeker.Peek(batch, 0))
+		firstLeafRow = 1
 	}
-	b.Last = b.appendValue(&b.hashers[0].receipts, b.Last[:0], &payments[len(payments)-1])
-	b.Count += uint32(len(payments))
-	b.hashLeaves(leaves, b.extendLevel(0, len(leaves)))
+	b.Last = b.appendValue(&first.receipts, b.Last[:0], first.peeker.Peek(batch, rowCount-1))
+	b.Count += uint32(rowCount)
+	b.hashLeaves(batch, firstLeafRow, b.extendLevel(0, rowCount-firstLeafRow))
 	for task := range b.hashers {
 		b.hashers[task].receipts.MoveBloom(&b.Bloom)
 	}
@@ -105,16 +104,17 @@ func (b *trieBuilder) extendLevel(level, count int) []common.Hash {
 	return b.Levels[level][len(b.Levels[level])-count:]
 }
 
-func (b *trieBuilder) hashLeaves(payments []chain.Payment, hashes []common.Hash) {
+// hashLeaves sets hashes to those of the leaves of the rows of batch from firstRow on.
+func (b *trieBuilder) hashLeaves(batch *chain.Entry, firstRow int, hashes []common.Hash) {
 	taskCount := 1
 	if b.isParallel {
-		taskCount = min(max(len(payments)/minLeavesPerTask, 1), maxLeafTaskCount)
+		taskCount = min(max(len(hashes)/minLeavesPerTask, 1), maxLeafTaskCount)
 	}
 	runTask := func(task int) {
-		hasher, first, end := &b.hashers[task], len(payments)*task/taskCount, len(payments)*(task+1)/taskCount
+		hasher, first, end := &b.hashers[task], len(hashes)*task/taskCount, len(hashes)*(task+1)/taskCount
 		value := hasher.value
 		hasher.hashNodes(hashes[first:end], func(buffer []byte, index int) []byte {
-			value = b.appendValue(&hasher.receipts, value[:0], &payments[first+index])
+			value = b.appendValue(&hasher.receipts, value[:0], hasher.peeker.Peek(batch, firstRow+first+index))
 			return appendShortNode(buffer, emptyLeafPath, value)
 		})
 		hasher.value = value
@@ -133,6 +133,7 @@ type nodeHasher struct {
 	nodes         [][]byte
 	buffer, value []byte
 	receipts      chain.ReceiptEncoder
+	peeker        chain.PaymentPeeker
 }
 
 // hashNodes sets each of hashes to the hash of the node that appendNode encodes for its index.

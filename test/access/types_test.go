@@ -74,6 +74,7 @@ func (c *cluster) testPaymentTypes(t *testing.T) {
 	p.checkSplit(t)
 	p.checkViews(t)
 	p.checkEstimates(t)
+	p.checkDebits(t)
 	p.checkSubmitter(t)
 }
 
@@ -182,6 +183,35 @@ func (p *typedPayments) checkEstimates(t *testing.T) {
 		// The sponsor has no money, which is not the sender's to learn.
 		sponsored := map[string]any{"from": seller, "calls": calls, "feePayer": common.Address{9}, "maxFeePerGas": "0xffffffffff"}
 		assert.Zero(t, p.call(t, seller, method, sponsored).getErrorCode(), method)
+	}
+}
+
+// checkDebits takes the 50 of courier, and one more. Only a token that also covers courier tells the two apart.
+func (p *typedPayments) checkDebits(t *testing.T) {
+	approval, _ := p.pay(t, courierWallet, client.NewApproveCall(p.asset, seller, big.NewInt(1000)))
+	_, err := p.anonymous.WaitForFinal(t.Context(), approval.Hash())
+	require.NoError(t, err)
+	authority := allocation.DeriveDevnetAddress(0)
+	for _, amount := range []int64{50, 51} {
+		for sender, calls := range map[common.Address][]client.Call{
+			seller: {client.NewTransferFromCall(p.asset, courier, seller, big.NewInt(amount))},
+			authority: {
+				client.NewFreezeCall(courier), client.NewMoveFrozenFundsCall(p.asset, courier, authority),
+				client.NewTransferCall(p.asset, seller, big.NewInt(amount), nil),
+			},
+		} {
+			var encoded []any
+			for _, call := range calls {
+				encoded = append(encoded, map[string]any{"to": call.To, "input": hexutil.Bytes(call.Input)})
+			}
+			transaction := map[string]any{"from": sender, "calls": encoded}
+			ofBoth := p.issueAddressToken(time.Hour, sender, courier)
+			for _, method := range []string{"eth_call", "eth_estimateGas", "eth_fillTransaction"} {
+				assert.Zero(t, p.call(t, sender, method, transaction).getErrorCode(), method)
+				answer := postCall(t, p.gatewayURL, ofBoth, method, transaction).Raw
+				assert.Equal(t, amount > 50, strings.Contains(answer, "insufficient funds"), "%s: %s", method, answer)
+			}
+		}
 	}
 }
 

@@ -39,12 +39,13 @@ func TestPendingCallsMatchAMap(t *testing.T) {
 
 func TestResponsesOfAnyLayoutAreYielded(t *testing.T) {
 	for message, expected := range map[string][]uint32{
-		`{"jsonrpc":"2.0","id":4294967295,"result":1}`:           {4294967295},
-		`{"jsonrpc":"2.0","id":4294967296,"result":1}`:           nil,
-		`{"jsonrpc":"2.0","id":18446744073709551617,"result":1}`: nil,
-		`{"jsonrpc":"2.0","id":,"result":1}`:                     nil,
-		`{"jsonrpc":"2.0","id":7,"stale":true,"result":1}`:       {7},
-		`[{"result":1,"id":2},{"id":3,"result":1}]`:              {2, 3},
+		`{"jsonrpc":"2.0","id":4294967295,"result":1}`:                                           {4294967295},
+		`{"jsonrpc":"2.0","id":4294967296,"result":1}`:                                           nil,
+		`{"jsonrpc":"2.0","id":18446744073709551617,"result":1}`:                                 nil,
+		`{"jsonrpc":"2.0","id":,"result":1}`:                                                     nil,
+		`{"jsonrpc":"2.0","id":7,"stale":true,"result":1}`:                                       {7},
+		`[{"jsonrpc":"2.0","id":5,"result":1},{"jsonrpc":"2.0","id":4,"stale":true,"result":1}]`: {5, 4},
+		`[{"result":1,"id":2},{"id":3,"result":1}]`:                                              {2, 3},
 	} {
 		var ids []uint32
 		claim := func(uint32) bool { return true }

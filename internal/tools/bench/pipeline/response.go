@@ -7,6 +7,8 @@ import (
 	"github.com/valyala/fastjson"
 )
 
+const responsePrefix = `{"jsonrpc":"2.0","id":`
+
 // Response is the answer to one call. One in the layout of a Zanzibar node is parsed only on demand.
 type Response struct {
 	// RawResult is the unchecked text of the result and what follows it, or nil if the layout is another.
@@ -27,7 +29,7 @@ func (r Response) Parse() *fastjson.Value {
 
 // cutResult splits a single, successful response whose members are in the usual order. Otherwise result is nil.
 func cutResult(message []byte) (id uint64, result []byte) {
-	rest, isSingle := bytes.CutPrefix(message, []byte(`{"jsonrpc":"2.0","id":`))
+	rest, isSingle := bytes.CutPrefix(message, []byte(responsePrefix))
 	digitCount := 0
 	for ; digitCount < len(rest) && rest[digitCount]-'0' < 10 && id <= math.MaxUint32; digitCount++ {
 		id = id*10 + uint64(rest[digitCount]-'0')
@@ -43,6 +45,20 @@ func cutResult(message []byte) (id uint64, result []byte) {
 func yieldResponses(
 	parser *fastjson.Parser, message []byte, claim func(uint32) bool, yield func(uint32, Response) bool,
 ) {
+	// No string can hold this separator, and no result has a member jsonrpc.
+	const separator = "}," + responsePrefix
+	if bytes.HasPrefix(message, []byte("["+responsePrefix)) && bytes.HasSuffix(message, []byte("}]")) {
+		message = message[len("[") : len(message)-len("]")]
+		for end := bytes.Index(message, []byte(separator)); end >= 0; end = bytes.Index(message, []byte(separator)) {
+			yieldResponse(parser, message[:end+len("}")], claim, yield)
+			message = message[end+len("},"):]
+		}
+	}
+	yieldResponse(parser, message, claim, yield)
+}
+
+// yieldResponse is yieldResponses for one response, or for a batch in another layout.
+func yieldResponse(parser *fastjson.Parser, message []byte, claim func(uint32) bool, yield func(uint32, Response) bool) {
 	if id, result := cutResult(message); result != nil {
 		if id <= math.MaxUint32 && claim(uint32(id)) {
 			yield(uint32(id), Response{RawResult: result, message: message, parser: parser})

@@ -65,8 +65,12 @@ type coldHistory struct {
 	coldIndex atomic.Pointer[history.Index]
 	// absent holds the pruned blocks that neither the storage nor a peer has.
 	absent blockSet
-	// linked holds blocks of earlier generations whose objects are known to be of this chain.
-	linked blockSet
+	// linked holds, by generation, the blocks of that generation which are known to be of this chain. Two final blocks
+	// differ only if their generations do.
+	linked struct {
+		sync.Mutex
+		byGeneration map[uint64]history.Coverage
+	}
 	// finalSeals holds the seal hashes of blocks that were final, although their objects lack a quorum's signatures.
 	finalSeals *lru.Cache[common.Hash, struct{}]
 	cache      *coldCache
@@ -78,6 +82,7 @@ func newColdHistory(store *Store) *coldHistory {
 		comparedMemory: semaphore.NewWeighted(maxComparedBytes), cache: newColdCache(),
 		finalSeals: lru.NewCache[common.Hash, struct{}](cachedFinalSealCount),
 	}
+	cold.linked.byGeneration = map[uint64]history.Coverage{}
 	cold.ctx, cold.cancel = context.WithCancel(context.Background())
 	cold.checked.set(cold.getProgress().Checked)
 	return cold

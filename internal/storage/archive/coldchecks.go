@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,11 +30,11 @@ func (c *coldHistory) isOfCurrentGeneration(block *history.SingleBlock) bool {
 	return chain.GetGeneration(block.Seal.Epoch) == c.GetGeneration()
 }
 
-// followLinks reads the blocks after first, until isAnchor approves of one or the local disk confirms it. It returns
-// that block. Its error wraps neither coldstore.ErrAbsent nor coldstore.ErrCorrupt, which would describe first.
+// followLinks reads the blocks after first, until isAnchor approves of one or the local disk confirms it.
+// Its error wraps neither coldstore.ErrAbsent nor coldstore.ErrCorrupt, which would describe first.
 func (c *coldHistory) followLinks(
 	ctx context.Context, first *history.SingleBlock, isAnchor func(*history.SingleBlock) bool,
-) (anchor uint64, _ error) {
+) error {
 	snapshot, _ := c.state.ReadSnapshotSeal()
 	current, isLinked := first, true
 	isUndecided := func() bool {
@@ -66,9 +67,9 @@ func (c *coldHistory) followLinks(
 	case err == nil && !isLinked:
 		err = errOtherParent
 	case err == nil:
-		return current.Seal.Block, nil
+		return nil
 	}
-	return 0, fmt.Errorf(format, first.Seal.Block, current.Seal.Block+1, err)
+	return fmt.Errorf(format, first.Seal.Block, current.Seal.Block+1, err)
 }
 
 // checkFinal fails unless block was final in its generation. An object lacks a quorum's signatures if they came after
@@ -81,7 +82,7 @@ func (c *coldHistory) checkFinal(ctx context.Context, block *history.SingleBlock
 		return nil
 	}
 	visited := []common.Hash{block.Seal.Hash}
-	_, err := c.followLinks(ctx, block, func(next *history.SingleBlock) bool {
+	err := c.followLinks(ctx, block, func(next *history.SingleBlock) bool {
 		if len(visited) < cachedFinalSealCount {
 			visited = append(visited, next.Seal.Hash)
 		}
@@ -112,8 +113,7 @@ func (c *coldHistory) isConfirmedByPeer(ctx context.Context, block *history.Sing
 
 // checkOnChain fails unless block, and so each of its ancestors, is on this producer's final chain. It needs no index.
 func (c *coldHistory) checkOnChain(ctx context.Context, block *history.SingleBlock) error {
-	number := block.Seal.Block
-	isOfThisChain := c.isOfCurrentGeneration(block) || c.linked.get().Covers(number, number)
+	isOfThisChain := c.isOfCurrentGeneration(block) || c.isLinked(block)
 	if isOfThisChain && block.Proofs.Finality.IsComplete() {
 		return nil
 	}
@@ -122,13 +122,36 @@ func (c *coldHistory) checkOnChain(ctx context.Context, block *history.SingleBlo
 		return nil
 	}
 	if !isOfThisChain {
-		anchor, err := c.followLinks(ctx, block, c.isOfCurrentGeneration)
-		if err != nil {
+		if err := c.linkToCurrentGeneration(ctx, block); err != nil {
 			return err
 		}
-		c.linked.add(history.Coverage{{First: number, Last: anchor}})
 	}
 	return c.checkFinal(ctx, block)
+}
+
+func (c *coldHistory) isLinked(block *history.SingleBlock) bool {
+	c.linked.Lock()
+	defer c.linked.Unlock()
+	return c.linked.byGeneration[chain.GetGeneration(block.Seal.Epoch)].Covers(block.Seal.Block, block.Seal.Block)
+}
+
+// linkToCurrentGeneration follows the links from first, and adds the blocks on that path to linked.
+func (c *coldHistory) linkToCurrentGeneration(ctx context.Context, first *history.SingleBlock) error {
+	path := map[uint64]history.Range{}
+	err := c.followLinks(ctx, first, func(next *history.SingleBlock) bool {
+		generation, number := chain.GetGeneration(next.Seal.Epoch), next.Seal.Block
+		path[generation] = history.Range{First: cmp.Or(path[generation].First, number), Last: number}
+		return c.isOfCurrentGeneration(next)
+	})
+	if err != nil {
+		return err
+	}
+	c.linked.Lock()
+	defer c.linked.Unlock()
+	for generation, blocks := range path {
+		c.linked.byGeneration[generation] = c.linked.byGeneration[generation].Merge(history.Coverage{blocks})
+	}
+	return nil
 }
 
 // checkIndexedBlock is checkOnChain for a block that an index covers. coldIndex may be nil.

@@ -101,12 +101,16 @@ func (c *storageCluster) run() {
 		time.Sleep(sharedStorageStepPause)
 	}
 	c.bucket.setFault(healthyBucket)
-	// A corrupt object is repaired once two snapshots follow its block.
+	for index := range c.producers {
+		c.checkWhole(c.producers[index].Load())
+	}
+	// After two more snapshots, each producer reads the expired blocks back, and deletes them.
 	for height := uint64(sharedStorageHeight + 1); height <= sharedStorageHeight+2; height++ {
 		for index := range c.producers {
 			c.producers[index].Load().advance(height).takeSnapshot()
 		}
 	}
+	c.checkStorage()
 	for index := range c.producers {
 		c.checkWhole(c.producers[index].Load())
 	}
@@ -145,6 +149,21 @@ func (c *storageCluster) isEveryProducerReady() bool {
 		}
 	}
 	return true
+}
+
+// checkStorage requires each expired block from the storage alone, because a peer's copy would hide its loss.
+func (c *storageCluster) checkStorage() {
+	producer := c.producers[0].Load()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		for number := uint64(1); number < producer.getRetentionFloor(); number++ {
+			stored, err := producer.options.Storage.ReadBlock(c.t.Context(), number, producer.verifier)
+			require.NoError(t, err)
+			require.Equal(t, c.final.Blocks[number].SealEntry().Hash, stored.Seal.Hash)
+			if certificate := c.final.Certificates[number]; certificate != nil {
+				require.Equal(t, certificate.Prefix.Position.Count, stored.Proofs.Certificates.GetAttachedCount())
+			}
+		}
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func (c *storageCluster) checkWhole(producer *testProducer) {

@@ -23,7 +23,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // uploadChain returns a storage with the blocks up to 30 and no index. Each object has two finality signatures if
@@ -294,21 +293,40 @@ func TestBlocksThatExpireBeforeTheirSignaturesStillGetThem(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCorruptObjectOfAnExpiredBlockWaitsForTwoSnapshots(t *testing.T) {
+func TestReplacedProducerUploadsTheExpiredBlocksThatTheStorageHasLost(t *testing.T) {
 	t.Parallel()
 	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
 	options := bucket.newOptions(final, 5)
 	options.Signer, options.ProducerIndex = final.Network.Producers[1], 1
 	peer := startProducer(t, final, options).advance(29).waitUntilUploaded()
 	archivetest.CorruptFile(t, bucket.findBlockPath(t, 3))
+	require.NoError(t, errors.Join(os.Remove(bucket.findBlockPath(t, 4)), os.Remove(bucket.findBlockPath(t, 9))))
 	options = bucket.newOptions(final, 5)
 	options.Remote = newClient(final, peer.takeSnapshot().advance(30).endpoint)
 	replaced := openReplacedProducer(t, final, options)
-	knownbug.ExpectFailure(t, "ops-41", func() error {
-		return errors.Join(peer.cold.verifyExpiredBlocks(t.Context()), replaced.cold.indexStoredBlocks(t.Context()))
-	})
-	require.NoError(t, peer.takeSnapshot().cold.verifyExpiredBlocks(t.Context()))
+
+	require.ErrorContains(t, replaced.cold.indexStoredBlocks(t.Context()), "lacks the blocks 3 to 4")
 	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
+	require.True(t, replaced.index.GetCoverage().Covers(1, 25))
+	stored, err := options.Storage.ReadBlock(t.Context(), 3, replaced.verifier)
+	require.NoError(t, err)
+	require.Equal(t, final.Blocks[3].SealEntry().Hash, stored.Seal.Hash)
+	require.Empty(t, replaced.blocks.GetCoverage(), "the copy takes no disk space")
+}
+
+func TestLinkedHeightVouchesForNoBlockOfAnotherGeneration(t *testing.T) {
+	t.Parallel()
+	const forkBlock = 11
+	lost, final := archivetest.NewChain(t, 30), archivetest.NewRecoveredChain(t, 30, forkBlock)
+	bucket := uploadChain(t, final, true)
+	replaced := restoreSnapshotOnly(t, final, bucket.newOptions(final, 0))
+	_, err := replaced.cold.copyStoredSegment(t.Context(), history.Range{First: 1, Last: forkBlock - 1})
+	require.NoError(t, err)
+
+	require.NoError(t, os.Rename(uploadChain(t, lost, true).findBlockPath(t, forkBlock), bucket.findBlockPath(t, forkBlock)))
+	_, err = replaced.cold.copyStoredSegment(t.Context(), history.Range{First: forkBlock, Last: forkBlock})
+	require.Error(t, err)
+	require.False(t, replaced.blocks.GetCoverage().Covers(forkBlock, forkBlock))
 }
 
 func TestEnvelopesAreIndexedAndServedFromTheStorage(t *testing.T) {

@@ -118,6 +118,7 @@ func (c *coldHistory) indexStoredBlocks(ctx context.Context) (failures error) {
 	if peersErr == nil {
 		c.absent.set(absent.Subtract(offered))
 	}
+	failures = errors.Join(failures, c.uploadFromPeers(ctx, absent.Intersect(offered)))
 	if len(absent) > 0 {
 		failures = errors.Join(
 			failures,
@@ -125,6 +126,46 @@ func (c *coldHistory) indexStoredBlocks(ctx context.Context) (failures error) {
 		)
 	}
 	return failures
+}
+
+// uploadFromPeers stores the newest of blocks, whose objects are absent or corrupt. The peers that hold them would
+// notice that only when they read them back, two snapshots later. The next run of indexStoredBlocks indexes them.
+func (c *coldHistory) uploadFromPeers(ctx context.Context, blocks history.Coverage) error {
+	for range maxRoundBlocks {
+		if len(blocks) == 0 {
+			break
+		}
+		// The newest comes first, because its successor links it to the chain.
+		newest := history.Range{First: blocks.GetHeight(), Last: blocks.GetHeight()}
+		if err := c.uploadFromPeer(ctx, newest); err != nil {
+			return fmt.Errorf("upload block %d from a peer: %w", newest.First, err)
+		}
+		blocks = blocks.Subtract(history.Coverage{newest})
+	}
+	return nil
+}
+
+func (c *coldHistory) uploadFromPeer(ctx context.Context, single history.Range) error {
+	var block *history.SingleBlock
+	err := c.options.Remote.ReadSegment(ctx, single, func(_ history.Range, segment io.Reader) error {
+		contents, err := io.ReadAll(io.LimitReader(segment, history.MaxSegmentBytes))
+		if err == nil {
+			block, err = coldstore.ParseBlock(contents, single.First, c.verifier)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.checkOnChain(ctx, block); err != nil {
+		return err
+	}
+	// A peer may have uploaded it meanwhile, with more proofs.
+	_, err = c.storage.ReadBlock(ctx, single.First, c.verifier)
+	if !errors.Is(err, coldstore.ErrAbsent) && !errors.Is(err, coldstore.ErrCorrupt) {
+		return err
+	}
+	return c.storage.PutParsedBlock(ctx, block)
 }
 
 // mergeStoredBlocks includes the expired blocks, which the peers will upload.

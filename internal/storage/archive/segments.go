@@ -75,7 +75,9 @@ func (s *Store) planSegment(blocks history.Range, added *history.BlockProofs) (*
 
 // ExportSegment implements archiveserver.Store.
 func (s *Store) ExportSegment(body io.Writer, blocks history.Range) error {
-	if err := s.checkRetained(blocks.First, blocks.First); err != nil {
+	// A peer needs an expired block if the object storage has lost it.
+	isServed := s.cold != nil && s.blocks.GetCoverage().Covers(blocks.First, blocks.First)
+	if err := s.checkRetained(blocks.First, blocks.First); err != nil && !isServed {
 		return err
 	}
 	copied, err := s.planSegment(blocks, nil)

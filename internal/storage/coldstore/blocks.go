@@ -40,7 +40,16 @@ func (s *Store) PutBlock(ctx context.Context, segment *history.SegmentCopy) erro
 // KeepReplaced stores a copy of a block that a recovery has replaced, which nothing reads.
 func (s *Store) KeepReplaced(ctx context.Context, block *history.SingleBlock) error {
 	name := fmt.Sprintf("%012d-%x%s", block.Seal.Block, block.Seal.Seal().BlockHash, history.SegmentSuffix)
-	return s.put(ctx, path.Join(s.root, "replaced", name), objectstore.Upload{
+	return s.putContents(ctx, path.Join(s.root, "replaced", name), block)
+}
+
+// PutParsedBlock is PutBlock for a result of ParseBlock.
+func (s *Store) PutParsedBlock(ctx context.Context, block *history.SingleBlock) error {
+	return s.putContents(ctx, s.getBlockKey(block.Seal.Block), block)
+}
+
+func (s *Store) putContents(ctx context.Context, key string, block *history.SingleBlock) error {
+	return s.put(ctx, key, objectstore.Upload{
 		ByteCount: int64(len(block.Contents)),
 		Write: func(output io.Writer) error {
 			_, err := output.Write(block.Contents)
@@ -63,21 +72,23 @@ func (s *Store) ReadBlock(ctx context.Context, number uint64, verifier *chain.Ve
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", number, err)
 	}
-	block, err := history.ParseSingleBlock(contents, number)
-	if err == nil && verifier != nil {
-		finality := &block.Proofs.Finality
-		*finality = chain.FinalityCertificate{
-			Block: chain.SummarizeBlock(block.Seal),
-		}.Merge(
-			finality.Signatures,
-			verifier,
-		)
-		if !finality.IsComplete() && !verifier.VerifyEntry(block.Seal) {
-			err = errors.New("it has no valid signature")
-		}
-	}
+	block, err := ParseBlock(contents, number, verifier)
 	if err != nil {
 		return nil, s.ReportCorruption(fmt.Errorf("block %d: %w", number, err))
+	}
+	return block, nil
+}
+
+// ParseBlock makes the checks of ReadBlock on the segment of one block.
+func ParseBlock(contents []byte, number uint64, verifier *chain.Verifier) (*history.SingleBlock, error) {
+	block, err := history.ParseSingleBlock(contents, number)
+	if err != nil || verifier == nil {
+		return block, err
+	}
+	unsigned := chain.FinalityCertificate{Block: chain.SummarizeBlock(block.Seal)}
+	block.Proofs.Finality = unsigned.Merge(block.Proofs.Finality.Signatures, verifier)
+	if !block.Proofs.Finality.IsComplete() && !verifier.VerifyEntry(block.Seal) {
+		return nil, errors.New("it has no valid signature")
 	}
 	return block, nil
 }

@@ -37,22 +37,31 @@ func NewChain(t testing.TB, height int) *Chain { return NewForkedChain(t, height
 
 // NewForkedChain returns a chain that differs from that of NewChain from forkBlock on, or nowhere if that is 0.
 func NewForkedChain(t testing.TB, height, forkBlock int) *Chain {
-	return fillChain(t, newEmptyChain(t), height, forkBlock)
+	return fillChain(t, newEmptyChain(t), height, forkBlock, func(branch *chainfixture.Branch) {
+		branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 2})
+	})
+}
+
+// NewRecoveredChain is NewForkedChain whose forkBlock begins the next generation.
+func NewRecoveredChain(t testing.TB, height, forkBlock int) *Chain {
+	return fillChain(t, newEmptyChain(t), height, forkBlock, func(branch *chainfixture.Branch) {
+		branch.OpenEpoch(chain.GetNextGenerationEpoch(branch.Head().Epoch, 0))
+	})
 }
 
 // NewChainOfFiveProducers is NewChain with five producers.
 func NewChainOfFiveProducers(t testing.TB, height int) *Chain {
 	built := newEmptyChain(t)
 	built.Network = chainfixture.NewNetworkOfSize(1, 5)
-	return fillChain(t, built, height, 0)
+	return fillChain(t, built, height, 0, nil)
 }
 
-func fillChain(t testing.TB, built *Chain, height, forkBlock int) *Chain {
+func fillChain(t testing.TB, built *Chain, height, forkBlock int, beginFork func(*chainfixture.Branch)) *Chain {
 	random, branch := rand.New(rand.NewPCG(1, 0)), built.Network.NewBranch()
 	branch.OpenQuorumEpoch()
 	for number := 1; number <= height; number++ {
 		if number == forkBlock {
-			branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 2})
+			beginFork(branch)
 		}
 		for range random.IntN(4) * (1 - min(1, number/31)) {
 			transfers := make([]chainfixture.Transfer, 1+random.IntN(12))

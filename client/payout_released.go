@@ -74,13 +74,20 @@ func (j *journalContents) encodeClosingMemo() []byte {
 	return j.NonceKey.ToInt().FillBytes(make([]byte, nonceKeyBytes))
 }
 
-// isClosingMemoOfOtherKey reports whether memo is the encodeClosingMemo of a copy without a tag and with another key.
-func (j *journalContents) isClosingMemoOfOtherKey(memo []byte) bool {
-	if len(memo) != nonceKeyBytes || bytes.Equal(memo, j.encodeClosingMemo()) {
+// isClosingMemoOfOtherKey reports whether memo may be the encodeClosingMemo of a copy without a tag and with another
+// key. A copy that has replaced every transaction of this one may derive its key from a payout that this one lacks.
+func (r *releasedRun) isClosingMemoOfOtherKey(memo []byte) bool {
+	if len(memo) != nonceKeyBytes || bytes.Equal(memo, r.journal.encodeClosingMemo()) {
 		return false
 	}
+	isPaidOrLive := func(payout *payoutState) bool {
+		return payout.Transaction != nil && !payout.isDead && payout.err == nil
+	}
+	if !slices.ContainsFunc(r.payouts, isPaidOrLive) {
+		return true
+	}
 	isSeed := func(hash common.Hash) bool { return bytes.Equal(memo, deriveNonceKey(0, hash)) }
-	return slices.ContainsFunc(j.Records, func(record *journalRecord) bool {
+	return slices.ContainsFunc(r.journal.Records, func(record *journalRecord) bool {
 		return slices.ContainsFunc(record.Replaced, isSeed) ||
 			record.Transaction != nil && isSeed(record.Transaction.Hash())
 	})
@@ -233,7 +240,7 @@ func (r *releasedRun) mayBeFromCopy(payment *listedPayment, isDue map[transferKe
 	if r.journal.Tag == 0 {
 		transfer := Transfer{To: payment.To, Value: payment.Value.ToBig(), Memo: payment.GetMemo()}
 		return isDue[newTransferKey(transfer)] ||
-			payment.To == r.key.address && r.journal.isClosingMemoOfOtherKey(transfer.Memo)
+			payment.To == r.key.address && r.isClosingMemoOfOtherKey(transfer.Memo)
 	}
 	fields, err := payment.DecodeFields()
 	return err != nil || getTag(fields.TipCap.ToBig()) == r.journal.Tag

@@ -377,3 +377,23 @@ func TestCopiesWithoutATagNeverPayOnTwoNonceKeys(t *testing.T) {
 	newer.runUnlessOutdated()
 	older.finishAndRequirePaidOnce()
 }
+
+// The newer copy has replaced every payment of the older, and derives its nonce key from a payout that the older lacks.
+func TestCopiesWithoutATagOrACommonSeedNeverPayOnTwoNonceKeys(t *testing.T) {
+	older := newPayroll(t, 1)
+	first := older.signWithTag(older.payouts[0], 0, 0)
+	older.writeReleasedJournal(0, first)
+	older.payFromAnotherProgram(1)
+	newer := older.fork()
+	newer.addPayout()
+	added, replacement := newer.signWithTag(newer.payouts[1], 1, 0), newer.signWithTag(newer.payouts[0], 2, 0)
+	replacement["replaced"] = []common.Hash{getTransaction(first).Hash()}
+	require.NoError(t, newer.executeReleased(added))
+	newer.payFromAnotherProgram(1)
+	newer.writeReleasedJournal(2, replacement, added)
+
+	// Request 0 spends nonce 3, and request 1 would send the envelope.
+	newer.runUntilRequest(1)
+	older.runUnlessOutdated()
+	newer.finishAndRequirePaidOnce()
+}

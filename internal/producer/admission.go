@@ -22,35 +22,58 @@ const (
 	maxRefusalsPerMessage = 1024
 )
 
-func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wire.Submit) {
+// CheckedSubmit is a Submit with a request for each of its payments.
+type CheckedSubmit struct {
+	origin   wire.NodeID
+	requests []sequencer.Request
+	// probe is the Submit if it is a route probe.
+	probe *wire.Submit
+}
+
+// NewCheckedSubmit does the work on a Submit that needs no Machine, so any goroutine may call it.
+func NewCheckedSubmit(from wire.Address, submit *wire.Submit) CheckedSubmit {
 	origin := from.Node
 	if from.Lane == wire.LanePeer || from.Node.Role == wire.RoleVerifier {
 		origin = submit.Origin
 	}
 	if submit.RouteProbe != nil {
-		m.handleRouteProbe(now, origin, submit)
-		return
+		return CheckedSubmit{origin: origin, probe: submit}
 	}
-	overloadReason := m.getOverloadReason()
 	requests := make([]sequencer.Request, len(submit.Payments))
 	for index := range requests {
-		requests[index] = sequencer.Request{
-			Submission: submit.Payments[index], Origin: origin, Incarnation: submit.Incarnation, ReplyTo: from,
-			ForwardCount: submit.ForwardCount, ArrivedAt: now,
-		}
-		requests[index].Payment.Origin = origin.NewOrigin(submit.Incarnation)
-		if requests[index].FirstOrigin != nil {
-			requests[index].Payment.Origin = *requests[index].FirstOrigin
+		request := &requests[index]
+		request.Submission = submit.Payments[index]
+		request.Origin = origin
+		request.Incarnation = submit.Incarnation
+		request.ReplyTo = from
+		request.ForwardCount = submit.ForwardCount
+		request.Payment.Origin = origin.NewOrigin(submit.Incarnation)
+		if request.FirstOrigin != nil {
+			request.Payment.Origin = *request.FirstOrigin
 		}
 		if from.Node.Role != wire.RoleProducer {
 			// A rejection is permanent, and the leader cannot check that the payment was ever abandoned.
-			requests[index].RejectIf, requests[index].MergedCount = 0, 0
-			requests[index].ExecutedHash = common.Hash{}
+			request.RejectIf, request.MergedCount = 0, 0
+			request.ExecutedHash = common.Hash{}
 		}
+	}
+	return CheckedSubmit{origin: origin, requests: requests}
+}
+
+// HandleCheckedSubmit is HandleMessage for the argument of NewCheckedSubmit.
+func (m *Machine) HandleCheckedSubmit(now monotime.Time, checked CheckedSubmit) {
+	if checked.probe != nil {
+		m.handleRouteProbe(now, checked.origin, checked.probe)
+		return
+	}
+	overloadReason := m.getOverloadReason()
+	for index := range checked.requests {
+		request := &checked.requests[index]
+		request.ArrivedAt = now
 		if overloadReason != "" {
-			m.sequencer.RefuseUnavailable(&requests[index], overloadReason)
+			m.sequencer.RefuseUnavailable(request, overloadReason)
 		} else {
-			m.sequencer.Add(&requests[index])
+			m.sequencer.Add(request)
 		}
 	}
 }

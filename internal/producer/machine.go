@@ -212,7 +212,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Probe:
 		m.handleProbe(now, from, message)
 	case *wire.Submit:
-		m.handleSubmit(now, from, message)
+		m.HandleCheckedSubmit(now, NewCheckedSubmit(from, message))
 	case *wire.ConfigProposal:
 		m.handleProposal(&message.Change)
 	case *wire.ProducerReport:

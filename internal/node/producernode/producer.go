@@ -40,6 +40,9 @@ const (
 	paymentMailboxBytes = 32 << 20
 	// paymentBytesPerStep is about 6,000 transfers. It bounds the delay of a seal by a backlog of checked payments.
 	paymentBytesPerStep = 1 << 20
+	// A follower hashes the payments of a batch of minHashedRowCount as it arrives. The index needs the hashes, and
+	// would otherwise compute those of a whole block on one goroutine, just after the seal.
+	minHashedRowCount = 256
 	// resignTimeout bounds the wait for a handover at a graceful stop. resignLinger lets the peers learn
 	// that the producer is leaving, and lets its last entries commit.
 	resignTimeout = 500 * time.Millisecond
@@ -69,11 +72,12 @@ type sealer struct {
 	// directoryChecksum is that of the path of the data directory.
 	directoryChecksum uint32
 
-	loop                           *eventloop.Loop
-	outbox                         *transport.Outbox
-	peers, log, control, submitted *eventloop.Mailbox[eventloop.Envelope]
-	flusher                        eventloop.OutboxFlusher
-	statusAt                       monotime.Time
+	loop                *eventloop.Loop
+	outbox              *transport.Outbox
+	peers, log, control *eventloop.Mailbox[eventloop.Envelope]
+	submitted           *eventloop.Mailbox[producer.CheckedSubmit]
+	flusher             eventloop.OutboxFlusher
+	statusAt            monotime.Time
 	// publishedBlock is the argument of the last PublishBlock.
 	publishedBlock eventloop.Publication[*chain.Block]
 	// lacksKey is set after a missingKeyPanic.
@@ -100,7 +104,7 @@ func Start(p *shell.Process) error {
 		control: eventloop.NewMailbox[eventloop.Envelope](
 			loop, controlMailboxBytes,
 		),
-		submitted: eventloop.NewMailbox[eventloop.Envelope](loop, paymentMailboxBytes),
+		submitted: eventloop.NewMailbox[producer.CheckedSubmit](loop, paymentMailboxBytes),
 	}
 	s.PublishBlock(nil)
 	s.authenticator = linkauth.New(p.ID.Role, p.Keys.Links)
@@ -114,7 +118,7 @@ func Start(p *shell.Process) error {
 	s.checks = checkqueue.New(checkqueue.Options{
 		Genesis: p.Genesis, Self: p.ID, Registerer: p.Registry, Send: s.sendPromptly, OnWorkerDelivery: loop.Notify,
 		Deliver: func(from wire.Address, submit *wire.Submit) bool {
-			return s.submitted.TryPut(eventloop.Envelope{From: from, Message: submit}, wire.EstimateBytes(submit))
+			return s.submitted.TryPut(producer.NewCheckedSubmit(from, submit), wire.EstimateBytes(submit))
 		},
 	})
 	if err := s.restore(); err != nil {
@@ -267,6 +271,9 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 	}
 	switch from.Lane {
 	case wire.LanePeer:
+		if appended, isAppend := message.(*wire.Append); isAppend && appended.Entry.CountRows() >= minHashedRowCount {
+			go appended.Entry.Records().Hashes()
+		}
 		s.peers.Put(s.Context, item, byteCount)
 	case wire.LaneLog:
 		s.log.TryPut(item, byteCount)
@@ -277,9 +284,8 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 
 func (s *sealer) step() monotime.Time {
 	finished := s.loop.Events.Take()
-	received := [...][]eventloop.Envelope{
-		s.peers.Take(), s.log.Take(), s.control.Take(), s.submitted.TakeUpTo(paymentBytesPerStep),
-	}
+	received := [...][]eventloop.Envelope{s.peers.Take(), s.log.Take(), s.control.Take()}
+	submitted := s.submitted.TakeUpTo(paymentBytesPerStep)
 	now := s.Clock.Now()
 	for _, handle := range finished {
 		handle(now)
@@ -290,6 +296,9 @@ func (s *sealer) step() monotime.Time {
 		for _, item := range items {
 			s.machine.HandleMessage(now, item.From, item.Message)
 		}
+	}
+	for _, checked := range submitted {
+		s.machine.HandleCheckedSubmit(now, checked)
 	}
 	previousFinal := s.accounts.GetFinal()
 	wakeAt := s.machine.Step(now)

@@ -14,7 +14,7 @@ import (
 const (
 	// filterSamplePeriod is the number of payments per sampled signature while no unfunded sender has appeared.
 	filterSamplePeriod = 128
-	// samplesPerSecond and sampleBurst bound those samples. Without that, they took a twentieth of a busy gateway's time.
+	// samplesPerSecond and sampleBurst bound those samples. Each costs as much as ten payments do.
 	samplesPerSecond = 40
 	sampleBurst      = 40
 	// filterRunLength is the number of payments that are all checked after each unfunded sender.

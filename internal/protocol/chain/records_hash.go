@@ -77,7 +77,8 @@ func (e *Entry) checkHashPrefixes(payments []Payment) error {
 	body, err := e.getBody()
 	for row, prefix := range body.getHashPrefixes() {
 		if prefix != hashindex.GetPrefix(&payments[row].Hash) {
-			return fmt.Errorf("payment %d has hash %s, expected prefix %x", int(e.FirstIndex)+row, payments[row].Hash, prefix)
+			return fmt.Errorf("payment %d has hash %s, expected prefix %x",
+				int(e.FirstIndex)+row, payments[row].Hash, prefix)
 		}
 	}
 	return err

@@ -73,7 +73,8 @@ func (c *Cache) BuildHeldFinality(
 	payments, release := c.lockSparseTree(block.Entries)
 	defer release()
 	if index >= seal.Count || !payments.hasPrefix(seal.Prefix()) {
-		return nil, fmt.Errorf("%w: index %d of the %d payments of block %d", ErrNotCovered, index, seal.Count, seal.Block)
+		return nil, fmt.Errorf("%w: index %d of the %d payments of block %d",
+			ErrNotCovered, index, seal.Count, seal.Block)
 	}
 	return assembleFinality(payments, seal, signatures, index), nil
 }

@@ -28,14 +28,16 @@ func (l *Ledger) tryApplyTransfer(transfer *plainTransfer, hints accountHints) b
 	nonce, value, fee := transfer.nonce, transfer.value, transfer.fee
 	feeIndex := l.fees.accountIndex
 	isCommon := !value.IsZero() && max(hints.sender, hints.receiver) < l.accounts.count &&
-		hints.sender != hints.receiver && feeIndex != noAccountIndex && hints.sender != feeIndex && hints.receiver != feeIndex
+		hints.sender != hints.receiver &&
+		feeIndex != noAccountIndex && hints.sender != feeIndex && hints.receiver != feeIndex
 	if !isCommon {
 		return false
 	}
 	var debit uint256.Int
 	senderAddress, receiverAddress := transfer.sender, transfer.receiver
 	senderRecord, receiverRecord := l.accounts.getRecord(hints.sender), l.accounts.getRecord(hints.receiver)
-	if !isSameAddress(&senderRecord.address, senderAddress) || !isSameAddress(&receiverRecord.address, receiverAddress) {
+	if !isSameAddress(&senderRecord.address, senderAddress) ||
+		!isSameAddress(&receiverRecord.address, receiverAddress) {
 		return false
 	}
 	sender, receiver := Account{Nonce: nonce + 1}, Account{Nonce: receiverRecord.Nonce}

@@ -58,7 +58,9 @@ func yieldResponses(
 }
 
 // yieldResponse is yieldResponses for one response, or for a batch in another layout.
-func yieldResponse(parser *fastjson.Parser, message []byte, claim func(uint32) bool, yield func(uint32, Response) bool) {
+func yieldResponse(
+	parser *fastjson.Parser, message []byte, claim func(uint32) bool, yield func(uint32, Response) bool,
+) {
 	if id, result := cutResult(message); result != nil {
 		if id <= math.MaxUint32 && claim(uint32(id)) {
 			yield(uint32(id), Response{RawResult: result, message: message, parser: parser})

@@ -21,6 +21,8 @@ const (
 	surgeFactor     = 1.25
 	// The earlier peak rate is one or two peakSamplePeriod old. The present one follows a surge up to the capacity, and would hide it.
 	peakSamplePeriod = 500 * time.Millisecond
+	// transitSamplePeriod lets the window follow a longer round trip well before maxHoldTime.
+	transitSamplePeriod = 300 * time.Millisecond
 	// peakRateDecay multiplies the peak rate at each measurement, which halves it in about 7 s.
 	peakRateDecay = 0.998
 	// minPeakRateShare bounds the rate of the window from below. After a stall, the measured one is near 0.
@@ -68,8 +70,9 @@ type admissionWindow struct {
 	// its value at peakSampledAt, and earlierPeakRate the sample before that, or 0.
 	peakRate, sampledPeakRate, earlierPeakRate float64
 	peakSampledAt                              monotime.Time
-	// transitTime is the time of the newest answer outside the queues.
-	transitTime time.Duration
+	// transitTime is the least time of an answer outside the queues. recentTransitTime is the least since transitSampledAt.
+	transitTime, recentTransitTime time.Duration
+	transitSampledAt               monotime.Time
 	// passed holds passedCount at the first answer of recent rounds, up to passedRound. The newest is last.
 	passed      [rateAnswerCount + 1]paymentMark
 	passedRound uint64
@@ -158,7 +161,10 @@ func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *r
 	if w.markPassed(flow, flow.sentCounts[round%roundHistoryLength]); round <= w.passedRound {
 		return
 	}
-	w.passedRound, w.transitTime = round, max(now-w.roundStarts[round%roundHistoryLength].at-queueTime, 0)
+	w.passedRound = round
+	roundTrip := now - w.roundStarts[round%roundHistoryLength].at
+	w.observeTransit(now, max(roundTrip-queueTime, 0))
+	queueTime = max(queueTime, roundTrip-w.transitTime)
 	w.resizeWindow(now)
 
 	if w.growthCount++; queueTime < w.queueTime+minGrowth {
@@ -179,13 +185,35 @@ func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *r
 	}
 }
 
+// observeTransit takes the time that a probe has spent outside the queues that producers and verifiers time. Nodes that
+// lack CPU time also queue in sockets and schedulers, so only the least such time is distance. It may rise once per
+// transitSamplePeriod. While the window is in force, it rises only by more than the window's own queue explains.
+func (w *admissionWindow) observeTransit(now monotime.Time, transitTime time.Duration) {
+	if w.transitSampledAt == 0 {
+		w.transitTime = transitTime
+	} else {
+		w.transitTime = min(w.transitTime, transitTime)
+		w.recentTransitTime = min(w.recentTransitTime, transitTime)
+		if now-w.transitSampledAt < transitSamplePeriod {
+			return
+		}
+		if !w.isLimiting(now) || w.recentTransitTime > w.transitTime+targetQueueTime {
+			w.transitTime = w.recentTransitTime
+		}
+	}
+	w.recentTransitTime = transitTime
+	w.transitSampledAt = now
+}
+
+func (w *admissionWindow) countInFlight() uint64 { return w.sentCount + w.unsentCount - w.passedCount }
+
 func (w *admissionWindow) isSurging() bool { return w.surgeCount >= surgeRoundCount }
 
 func (w *admissionWindow) isLimiting(now monotime.Time) bool { return now < w.limitedUntil }
 
 // tryAdmit reports whether the window has room for one more payment. A lack of room keeps the window in force.
 func (w *admissionWindow) tryAdmit(now monotime.Time) bool {
-	if !w.isLimiting(now) || w.sentCount+w.unsentCount-w.passedCount < w.windowCount {
+	if !w.isLimiting(now) || w.countInFlight() < w.windowCount {
 		return true
 	}
 	w.limitedUntil = now + limitDuration

@@ -50,14 +50,13 @@ func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 	}
 }
 
-func TestStallDrainsWithoutARefusalOrARecovery(t *testing.T) {
+func TestStallDrainsWithoutARefusal(t *testing.T) {
 	prepareModelTest(t)
 	for _, second := range runClusterModel(modelLoad{
 		capacity: 20_000, gatewayCount: 4, baseRate: 16_000, callRate: 32_000, batchSize: 20, zipf: 1.1, isSpread: true,
 		surgeStart: 2 * time.Second, stallDuration: 300 * time.Millisecond, duration: 5 * time.Second,
 	}) {
 		require.Zero(t, second.failedCount)
-		require.Zero(t, second.recoveryCount)
 	}
 }
 

@@ -35,8 +35,6 @@ type Environment interface {
 	RequestLookup(hash common.Hash, through uint64)
 	// RequestFinalBlock starts a read of a block from the history. HandleFinalBlock is then called exactly once.
 	RequestFinalBlock(number uint64)
-	// RequestSenders starts chain.CheckPayments for checks. HandleSenders is then called exactly once.
-	RequestSenders(checks []chain.PaymentCheck)
 	// GetOldestHeight returns the oldest block that a lookup covers. Only an embedded machine calls it.
 	GetOldestHeight() uint64
 }
@@ -150,7 +148,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.tracker.handleDequeued(now, hash)
 		}
 		for _, parked := range message.Parked {
-			m.tracker.handleParked(now, message.Leader, parked)
+			if m.tracker.handleParked(now, message.Leader, parked) {
+				m.admission.load.parking.count++
+			}
 		}
 	case *wire.KeyAttestation:
 		m.announcer.handleAttestation(message)
@@ -181,9 +181,6 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	}
 	if m.router.isSubmitDeferred(now) {
 		wakeAt = min(wakeAt, m.router.routes.nextSubmitAt)
-	}
-	if m.tracker.heldCount > 0 && now < m.admission.nextReleaseAt {
-		wakeAt = min(wakeAt, m.admission.nextReleaseAt)
 	}
 	if update.IsWaiting {
 		wakeAt = min(wakeAt, now+accountReaderPollPeriod)

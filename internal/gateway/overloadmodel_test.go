@@ -33,6 +33,7 @@ const (
 	modelCommitDelay = 15 * time.Millisecond
 	modelWalletCount = 100_000
 	modelCallTimeout = 5 * time.Second
+	maxModelCallTime = 150 * time.Millisecond
 	// A wallet resends in nonce order, in bursts, and holds its new payments meanwhile.
 	modelResendBurst    = 256
 	minModelResendDelay = 10 * time.Millisecond
@@ -62,6 +63,7 @@ type modelPayment struct {
 	wallet       *modelWallet
 	gateway      int
 	scheduledAt  monotime.Time
+	sentAt       monotime.Time
 	attemptCount int
 }
 
@@ -86,7 +88,9 @@ type modelGateway struct {
 
 // modelSecond counts the events of one second.
 type modelSecond struct {
-	confirmedCount, failedCount, checkCount, recoveryCount int
+	confirmedCount, failedCount, checkCount int
+	// slowCount confirmed calls took over maxModelCallTime.
+	slowCount int
 	// worstLatency is from the scheduled time, among the payments that were confirmed in this second.
 	worstLatency time.Duration
 }
@@ -248,6 +252,7 @@ func (m *clusterModel) submitBatch(g *modelGateway, batch []*modelPayment) {
 	var submissions []*chainview.Submission
 	for index, p := range batch {
 		p.attemptCount++
+		p.sentAt = m.now
 		finish := func(_ chainview.PaymentRecord, err error) {
 			results[index] = err
 			remainingCount--
@@ -266,6 +271,9 @@ func (m *clusterModel) handleAnswer(g *modelGateway, p *modelPayment, err error)
 	second, wallet := m.getSecond(), p.wallet
 	if err == nil {
 		second.confirmedCount++
+		if m.now-p.sentAt > maxModelCallTime {
+			second.slowCount++
+		}
 		second.worstLatency = max(second.worstLatency, m.now-p.scheduledAt)
 		return
 	}
@@ -296,14 +304,6 @@ func (m *clusterModel) stepGateway(g *modelGateway, final *chain.Entry) {
 	}
 	report := &wire.ProducerReport{Nonce: uint64(m.now), Confirmed: true, Heartbeat: heartbeat}
 	g.HandleMessage(m.now, modelLeader, report)
-	if checks := g.checks; checks != nil {
-		g.checks = nil
-		for _, check := range checks {
-			*check.Payment = *m.payments[chain.ComputeKeccak(check.Payment.Raw)].Payment
-		}
-		m.getSecond().recoveryCount += len(checks)
-		g.HandleSenders(m.now, checks)
-	}
 	for batch := range slices.Chunk(g.outgoing, m.batchSize) {
 		m.submitBatch(g, batch)
 	}
@@ -371,7 +371,7 @@ func (m *clusterModel) stepLeader() {
 		})
 	}
 	for _, refused := range m.sequencer.TakeRefused(m.now) {
-		m.deliver(refused.Request.Origin, modelStep, &wire.Refusals{Refusals: []wire.Refusal{refused.Refusal}})
+		m.deliver(refused.Request.Origin, modelCommitDelay, &wire.Refusals{Refusals: []wire.Refusal{refused.Refusal}})
 	}
 	for _, request := range m.sequencer.TakeParkingReport() {
 		parked := wire.ParkedPayment{Hash: request.Payment.Hash, Sender: request.Sender}

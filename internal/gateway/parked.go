@@ -12,13 +12,17 @@ import (
 // parkingReportLifetime is twice the period of the leader's reports.
 const parkingReportLifetime = wire.MaxWait
 
-// handleParked takes an element of wire.Refusals.Parked.
-func (t *tracker) handleParked(now monotime.Time, leader uint8, parked wire.ParkedPayment) {
-	if p := t.byHash[parked.Hash]; p != nil && p.stage == stageSent {
-		p.reportedSender, p.leader, p.hasFailedRoute = parked.Sender, leader, false
-		t.setParkedTime(p, now)
-		t.handleDequeued(now, parked.Hash)
+// handleParked takes an element of wire.Refusals.Parked, and reports whether it is the first for a sent payment.
+func (t *tracker) handleParked(now monotime.Time, leader uint8, parked wire.ParkedPayment) (isFirst bool) {
+	p := t.byHash[parked.Hash]
+	if p == nil || p.stage != stageSent {
+		return false
 	}
+	isFirst = p.parkedAt == 0
+	p.reportedSender, p.leader, p.hasFailedRoute = parked.Sender, leader, false
+	t.setParkedTime(p, now)
+	t.handleDequeued(now, parked.Hash)
+	return isFirst
 }
 
 func (t *tracker) setParkedTime(p *payment, parkedAt monotime.Time) {
@@ -28,13 +32,6 @@ func (t *tracker) setParkedTime(p *payment, parkedAt monotime.Time) {
 	if p.parkedAt = parkedAt; parkedAt != 0 {
 		t.parkedCounts[p.nextHop]++
 	}
-}
-
-func (t *tracker) countParked() (parkedCount int) {
-	for _, count := range t.parkedCounts {
-		parkedCount += count
-	}
-	return parkedCount
 }
 
 // isParked reports whether p is known to wait at p.leader.

@@ -34,7 +34,7 @@ var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this
 type stage uint8
 
 const (
-	// stageHeld is a new payment that waits for room in the admissionWindow, or for its sender's earlier nonces.
+	// stageHeld is a new payment that waits for room in the admissionWindow.
 	stageHeld stage = iota
 	// stageBuffered is a large payment that waits for room in the largeWindow.
 	stageBuffered
@@ -116,8 +116,6 @@ type payment struct {
 	wasShed bool
 	// wasReturned is set once a full parking table has returned the payment. A second time, its calls are refused.
 	wasReturned bool
-	// wasReordered is set if the payment has left a sender queue, and so may have overtaken the payment that funds it.
-	wasReordered bool
 	// hasFailedRoute is set if the route of the newest copy has failed since. suspicionCount counts the copies of resendSuspected.
 	hasFailedRoute bool
 	suspicionCount uint8
@@ -180,10 +178,9 @@ type tracker struct {
 	active []*payment
 	// heldCount is the number of payments of stageHeld.
 	heldCount int
-	// hasReturnedPayment is set by tryHoldReturned, until the admission control has seen it.
-	hasReturnedPayment bool
-	// held, queued, refused, lookups and displaced hold the payments of those stages. The admission control moves
-	// payments from held to its sender queues.
+	// returnedUntil is 0, or the time until which a payment of tryHoldReturned keeps all held payments from leaving.
+	returnedUntil monotime.Time
+	// held, queued, refused, lookups and displaced hold the payments of those stages.
 	held, queued, refused, lookups, displaced []*payment
 	// confirming holds the payments of stageInChain that have waiters, and awaitingFinality the others.
 	awaitingFinality, confirming []*payment
@@ -206,8 +203,6 @@ type tracker struct {
 	requeuedAt monotime.Time
 	// overloadedUntil is limitDuration after the admission control last held or refused a payment.
 	overloadedUntil monotime.Time
-	// gapsUntil is the end of the admission control's gapDuration.
-	gapsUntil monotime.Time
 	// isConfirmDue is set when a waiter's goal may have been reached, and isForgetDue when a payment may be final.
 	isConfirmDue, isForgetDue bool
 	wasPreconfirming          bool

@@ -17,10 +17,6 @@ const maxUndecidedRefusalsPerStep = 256
 // payment itself, its predecessors or its funds.
 var errProvisionalRefusal = fmt.Errorf("%w: the payment does not fit the chain of a producer that seals without a quorum", chainview.ErrUnavailable)
 
-var errUnfundedInOverload = fmt.Errorf(
-	"%w: the payment lacks funds, but in this overload it may have overtaken the one that supplies them",
-	chainview.ErrUnavailable)
-
 func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 	p := t.byHash[refusal.Hash]
 	if p == nil || p.stage >= stageInChain {
@@ -158,9 +154,6 @@ func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 	if refusal.Code == wire.RefusalUnavailable {
 		verdict = fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message)
 	}
-	if refusal.Code == wire.RefusalInsufficientFunds && p.wasReordered {
-		verdict = errUnfundedInOverload
-	}
 	// A temporary refusal is no verdict on a call that began after the copy was sent. That call gets a copy with its own wait.
 	p.parkUntil = 0
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
@@ -168,7 +161,7 @@ func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 			p.parkUntil = max(p.parkUntil, w.getParkingDeadline())
 			return false
 		}
-		if refusal.Code == wire.RefusalUnavailable || refusal.Code == wire.RefusalNonceTooHigh && now < t.gapsUntil {
+		if refusal.Code == wire.RefusalUnavailable || refusal.Code == wire.RefusalNonceTooHigh && now < t.overloadedUntil {
 			w.response.recordRefusal(now)
 		}
 		t.completeCall(w.Submission, chainview.PaymentRecord{}, verdict)

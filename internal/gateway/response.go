@@ -7,7 +7,7 @@ import (
 )
 
 // maxHiddenRefusalTime is how long a refusal may wait for the held or parked payments that share its response.
-const maxHiddenRefusalTime = 200 * time.Millisecond
+const maxHiddenRefusalTime = 100 * time.Millisecond
 
 // sharedResponse is that of several calls, such as a JSON-RPC batch. The client learns of a refusal only when all of
 // them have ended, while some may wait for a nonce whose refusal another response hides. So after a refusal the calls

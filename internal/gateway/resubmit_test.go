@@ -28,7 +28,6 @@ type leaderInbox struct {
 	lookups      []common.Hash
 	blockReads   []uint64
 	oldestHeight uint64
-	checks       []chain.PaymentCheck
 }
 
 func (l *leaderInbox) Send(to wire.Address, message wire.Message) {
@@ -36,11 +35,11 @@ func (l *leaderInbox) Send(to wire.Address, message wire.Message) {
 		l.messages = append(l.messages, message)
 	}
 }
-func (*leaderInbox) RequestBlock(uint64)                          {}
-func (l *leaderInbox) RequestLookup(hash common.Hash, _ uint64)   { l.lookups = append(l.lookups, hash) }
-func (l *leaderInbox) RequestFinalBlock(number uint64)            { l.blockReads = append(l.blockReads, number) }
-func (l *leaderInbox) RequestSenders(checks []chain.PaymentCheck) { l.checks = checks }
-func (l *leaderInbox) GetOldestHeight() uint64                    { return l.oldestHeight }
+func (*leaderInbox) RequestBlock(uint64)                        {}
+func (l *leaderInbox) RequestLookup(hash common.Hash, _ uint64) { l.lookups = append(l.lookups, hash) }
+func (l *leaderInbox) RequestFinalBlock(number uint64)          { l.blockReads = append(l.blockReads, number) }
+
+func (l *leaderInbox) GetOldestHeight() uint64 { return l.oldestHeight }
 
 // answerProbe reports producer 0 as the live leader at the seal final.
 func answerProbe(machine *Machine, now monotime.Time, probe *wire.Probe, final *chain.Entry) {

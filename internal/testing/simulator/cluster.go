@@ -103,8 +103,8 @@ type cluster struct {
 	onElection []func()
 	// reportsOverload makes every producer report a standing queue.
 	reportsOverload bool
-	// recoveredSenderCount counts the senders that gateways have recovered.
-	recoveredSenderCount int
+	// overloadRefusalCount counts the calls that gateways have ended with chainview.ErrOverloaded.
+	overloadRefusalCount int
 
 	violation *Violation
 	// digest depends on the time and the order of all events.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -87,6 +88,9 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 		c.checkProofs(f)
 	}
 	for _, completion := range f.machine.TakeCompletions() {
+		if errors.Is(completion.Error, chainview.ErrOverloaded) {
+			c.overloadRefusalCount++
+		}
 		completion.Run(new(chain.Payment))
 	}
 	if len(f.reads) > 0 {
@@ -141,15 +145,6 @@ func (f *follower) RequestLookup(hash common.Hash, through uint64) {
 func (f *follower) RequestFinalBlock(number uint64) {
 	c := f.node.cluster
 	f.process.post(c.fsyncDuration, func(now monotime.Time) { f.machine.HandleFinalBlock(now, c.history.blocks[number]) })
-}
-
-// RequestSenders implements gateway.Environment.
-func (f *follower) RequestSenders(checks []chain.PaymentCheck) {
-	f.node.cluster.recoveredSenderCount += len(checks)
-	for _, check := range checks {
-		*check.Payment = *f.node.cluster.clients.byHash[chain.ComputeKeccak(check.Payment.Raw)].Payment
-	}
-	f.process.post(localDelay, func(now monotime.Time) { f.machine.HandleSenders(now, checks) })
 }
 
 // GetOldestHeight implements gateway.Environment. The model of the archive prunes nothing.

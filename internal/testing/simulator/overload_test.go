@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The gateways have room for payments only now and then, so they order by sender and shed while the leader is lost.
+// The gateways have room for payments only now and then, so they hold and shed while the leader is lost.
 func TestOverloadWithALostLeaderBreaksNoPromise(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
@@ -23,13 +23,13 @@ func TestOverloadWithALostLeaderBreaksNoPromise(t *testing.T) {
 			s.advance(s.drawDuration(50*millisecond, 300*millisecond))
 		}
 		restart()
-		require.Positive(t, s.recoveredSenderCount)
+		require.Positive(t, s.overloadRefusalCount)
 
 		s.advance(2 * time.Second)
-		recoveredCount := s.recoveredSenderCount
+		refusalCount := s.overloadRefusalCount
 		s.waitForPreconfirmation(100 * millisecond)
 		s.advance(time.Second)
-		require.Equal(t, recoveredCount, s.recoveredSenderCount, "seed %d", seed)
+		require.Equal(t, refusalCount, s.overloadRefusalCount, "seed %d", seed)
 		s.end()
 	}
 }

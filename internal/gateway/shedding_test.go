@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// paymentID is a payment's sender and its nonce, as its Raw and its Hash are.
+type paymentID [2]byte
+
+func newIdentifiedSubmission(id paymentID, responseIndex int) *chainview.Submission {
+	content := &chain.Payment{Raw: id[:], Hash: common.Hash{id[0], id[1]}, Nonce: uint64(id[1])}
+	return &chainview.Submission{Payment: content, Timeout: time.Minute, ResponseIndex: responseIndex}
+}
+
+func getPaymentID(content *chain.Payment) paymentID { return paymentID(content.Raw) }
+
+// submitIDs makes one call for each payment, each with a response of its own.
+func (g *limitedGateway) submitIDs(ids ...paymentID) {
+	for _, id := range ids {
+		g.Submit(g.now, newIdentifiedSubmission(id, 0))
+	}
+}
+
+// runFor steps the admission control and the timers, and returns the errors of the calls that have ended.
+func (g *limitedGateway) runFor(duration time.Duration) map[paymentID]error {
+	for end := g.now + duration; g.now < end; {
+		answerProbe(g.Machine, g.now, &wire.Probe{Nonce: uint64(g.now)}, g.genesis.BuildSeal())
+		g.upstream.applyProofs(g.now)
+		g.advance(stepPeriod)
+		g.tracker.scanTimers(g.now)
+	}
+	errorsByID := map[paymentID]error{}
+	for _, completion := range g.TakeCompletions() {
+		errorsByID[getPaymentID(completion.Submission.Payment)] = completion.Error
+	}
+	return errorsByID
+}
+
+// takeQueuedIDs marks the queued payments as sent.
+func (g *limitedGateway) takeQueuedIDs() (ids []paymentID) {
+	for _, p := range g.tracker.queued {
+		ids = append(ids, getPaymentID(p.Payment))
+		p.unansweredCount++
+		p.forwardedAt = g.now
+		g.tracker.setStage(g.now, p, stageSent)
+	}
+	g.tracker.queued = nil
+	return ids
+}
+
+func (g *limitedGateway) newUnavailableRefusal(id paymentID) wire.Refusal {
+	hash := common.Hash{id[0], id[1]}
+	return wire.Refusal{Hash: hash, Code: wire.RefusalUnavailable, AttemptID: g.tracker.byHash[hash].getAttemptID()}
+}
+
+// shedAbove makes the gateway refuse the nonces above maxNonce until its next sample.
+func (g *limitedGateway) shedAbove(maxNonce uint64) {
+	g.admission.extendShedding(g.now)
+	g.admission.shedder = shedder{maxRank: maxNonce, tieShare: 1, maxInFlightCount: math.MaxUint64}
+}
+
+func TestLastingBacklogIsRefusedAndSheddingEndsWithTheRefusals(t *testing.T) {
+	g := newLimitedGateway()
+	g.submit(t, 20)
+	g.advance(maxHoldTime - stepPeriod)
+	require.Empty(t, g.submit(t, 0))
+	g.advance(stepPeriod)
+	require.Equal(t, listNonces(limitedWindowCount, 20), g.submit(t, 0))
+
+	g.advance(limitDuration)
+	require.Empty(t, g.submit(t, 5), "the gateway holds again")
+	g.advance(relapseHoldTime)
+	require.Equal(t, listNonces(20, 25), g.submit(t, 0), "a relapse is refused sooner")
+
+	g.advance(limitDuration + relapseDuration)
+	g.submit(t, 5)
+	g.advance(maxHoldTime - stepPeriod)
+	require.Empty(t, g.submit(t, 0))
+}
+
+func TestSheddingRefusesSuffixesOnArrival(t *testing.T) {
+	g := newLimitedGateway()
+	g.shedAbove(1)
+	g.submitIDs(paymentID{1, 0}, paymentID{1, 1}, paymentID{1, 2}, paymentID{2, 5}, paymentID{3, 1})
+	require.Equal(t, map[paymentID]error{{1, 2}: chainview.ErrOverloaded, {2, 5}: chainview.ErrOverloaded}, g.runFor(0))
+	require.Equal(t, []paymentID{{1, 0}, {1, 1}, {3, 1}}, g.takeQueuedIDs())
+	require.Len(t, g.tracker.byHash, 3)
+}
+
+func TestSheddingRefusesNoCallForAForwardedPayment(t *testing.T) {
+	g, id := newLimitedGateway(), paymentID{1, 70}
+	g.submitIDs(id)
+	g.takeQueuedIDs()
+	g.shedAbove(0)
+	g.submitIDs(id)
+	require.Empty(t, g.runFor(0))
+	require.Len(t, g.tracker.byHash[common.Hash{1, 70}].waiters, 2)
+}
+
+// countAdmitted offers nonces to a shedder that has sampled them, and returns how often it admits each.
+func countAdmitted(s *shedder, share float64, nonces []uint64) map[uint64]int {
+	for _, nonce := range nonces {
+		s.recordArrival(0, nonce)
+	}
+	s.admittedShare = share
+	s.maxInFlightCount = 1
+	s.selectRank()
+	counts := map[uint64]int{}
+	for _, nonce := range nonces {
+		if s.tryAdmit(nonce, 0) {
+			counts[nonce]++
+		}
+	}
+	return counts
+}
+
+func TestShedderAdmitsItsShareFromTheFirstNonceOn(t *testing.T) {
+	nonces := []uint64{7, 7, 7, 7, 0, 900, 900, math.MaxUint64}
+	require.Equal(t, map[uint64]int{0: 1, 7: 2}, countAdmitted(new(shedder), 3.0/8, nonces))
+	require.Equal(t, map[uint64]int{900: 2, math.MaxUint64: 1}, countAdmitted(&shedder{firstNonce: 8}, 3.0/8, nonces))
+	require.Equal(t, map[uint64]int{0: 1, 7: 4, 900: 2, math.MaxUint64: 1}, countAdmitted(new(shedder), 1, nonces))
+	require.False(t, (&shedder{maxRank: 9, maxInFlightCount: 5}).tryAdmit(0, 5), "the queues are full")
+}
+
+func TestFloodOfNewAccountsStarvesNoOldAccount(t *testing.T) {
+	const blockCount = 8
+	for _, oldNonce := range []uint64{100, 30_000, 1 << 40} {
+		for firstHeight := uint64(1); firstHeight < 1000; firstHeight += blockCount {
+			s, isAdmitted := new(shedder), false
+			load := &loadMeter{arrivals: smoothedRate{perSecond: 1e6}, service: smoothedRate{perSecond: 1e4}}
+			for range nonceSampleCount {
+				s.recordArrival(0, 0)
+			}
+			for height := firstHeight; height < firstHeight+blockCount; height++ {
+				now := monotime.Origin + time.Duration(height)*time.Second
+				s.observeSeal(now, height)
+				s.updateThreshold(now, new(*load), new(admissionWindow))
+				isAdmitted = isAdmitted || s.tryAdmit(oldNonce, 0)
+				s.updateThreshold(now+rotationTime, new(*load), new(admissionWindow))
+				require.False(t, s.tryAdmit(oldNonce, 0))
+			}
+			require.True(t, isAdmitted, "nonce %d from block %d on", oldNonce, firstHeight)
+		}
+	}
+}
+
+func TestOnlyARisenLoadOnWorkingProducersIsASurge(t *testing.T) {
+	// A phase has rates in thousands per second.
+	type phase struct {
+		arrivalRate, serviceRate int
+		duration                 time.Duration
+	}
+	steady := phase{10, 10, 3 * time.Second}
+	for name, test := range map[string]struct {
+		phases  []phase
+		isSurge bool
+	}{
+		"twice the capacity":       {[]phase{steady, {60, 30, 400 * time.Millisecond}}, true},
+		"a stall":                  {[]phase{steady, {10, 0, 800 * time.Millisecond}, {10, 30, 400 * time.Millisecond}}, false},
+		"slow producers":           {[]phase{steady, {10, 5, 800 * time.Millisecond}}, false},
+		"a stall and a lost peer":  {[]phase{steady, {20, 0, 400 * time.Millisecond}, {20, 30, time.Second}}, false},
+		"a burst":                  {[]phase{steady, {180, 30, 100 * time.Millisecond}, {0, 30, time.Second}}, false},
+		"a load on cold producers": {[]phase{{0, 0, 3 * time.Second}, {60, 30, 800 * time.Millisecond}}, false},
+	} {
+		meter, now, passedCount, isSurge := new(loadMeter), monotime.Origin, uint64(0), false
+		for _, next := range test.phases {
+			for end := now + next.duration; now < end; now += loadSamplePeriod {
+				meter.arrivals.count = uint64(next.arrivalRate) * uint64(loadSamplePeriod.Milliseconds())
+				passedCount += uint64(next.serviceRate) * uint64(loadSamplePeriod.Milliseconds())
+				meter.trySample(now, passedCount)
+				isSurge = isSurge || meter.isSurge(now)
+			}
+		}
+		require.Equal(t, test.isSurge, isSurge, name)
+	}
+}
+
+func TestFullParkingTableReturnsAPaymentOnce(t *testing.T) {
+	g, id := newLimitedGateway(), paymentID{1, 1}
+	returnPayment := func() {
+		require.Equal(t, []paymentID{id}, g.takeQueuedIDs())
+		refusal := g.newUnavailableRefusal(id)
+		refusal.IsReturned = true
+		g.tracker.handleRefusal(g.now, &refusal)
+		g.tracker.resolveRefusals(g.now)
+	}
+	g.submitIDs(id)
+	returnPayment()
+	require.Empty(t, g.runFor(returnedHoldTime))
+	returnPayment()
+	require.ErrorIs(t, g.runFor(stepPeriod)[id], chainview.ErrUnavailable)
+}
+
+func TestRefusalIsNotHiddenByTheOtherCallsOfItsResponse(t *testing.T) {
+	g := newLimitedGateway()
+	parked, refused, held := paymentID{1, 1}, paymentID{2, 0}, paymentID{3, 9}
+	sent, other := paymentID{4, 0}, paymentID{5, 1}
+	g.admission.routes.window.unsentCount = limitedWindowCount - 4
+	g.Submit(g.now, newIdentifiedSubmission(other, 1), newIdentifiedSubmission(parked, 0),
+		newIdentifiedSubmission(refused, 0), newIdentifiedSubmission(sent, 0), newIdentifiedSubmission(held, 0))
+	require.ElementsMatch(t, []paymentID{parked, refused, sent, other}, g.takeQueuedIDs())
+	g.HandleMessage(g.now, modelLeader, &wire.Refusals{
+		Refusals: []wire.Refusal{g.newUnavailableRefusal(refused)},
+		Parked:   []wire.ParkedPayment{{Hash: common.Hash{1, 1}}, {Hash: common.Hash{5, 1}}},
+	})
+	g.tracker.resolveRefusals(g.now)
+	require.Len(t, g.runFor(maxHiddenRefusalTime-stepPeriod), 1)
+	expected := map[paymentID]error{parked: chainview.ErrOutcomeUnknown, held: chainview.ErrOverloaded}
+	require.Equal(t, expected, g.runFor(3*stepPeriod))
+}

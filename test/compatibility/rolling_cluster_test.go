@@ -78,21 +78,31 @@ func (c *mixedCluster) listNodes() (names []string) {
 	return names
 }
 
-// runUnderLoad sends payments through the balancer while script runs, and requires every promise and no void.
-// The readers and the merchants connect to the gateways.
-func (c *mixedCluster) runUnderLoad(script func()) *checker.History {
+// runUnderLoad sends plain transfers and envelopes through the balancer while script runs. It requires every promise,
+// no void, and a confirmation of every payment. The result is the history of the plain transfers.
+func (c *mixedCluster) runUnderLoad(script func()) (history *checker.History) {
 	nodes, err := bench.LoadDevnet(c.Directory)
 	require.NoError(c.t, err)
 	require.NoError(c.t, nodes.AddNode(checker.RoleGateway, c.balancerURL))
-	workload := bench.NewWorkload()
-	workload.Rate, workload.Duration, workload.ProofRate = *paymentRate, maxLoadDuration, 20
-	workload.Transport, workload.SendTo = "http", nodes.Nodes[len(nodes.Nodes)-1].Name
-	workload.ReadFrom = fmt.Sprint("gateway-0..", devnettest.BalancedGatewayCount-1)
-	workload.ReaderCount, workload.MerchantCount = 3, 3
-	return benchtest.RunScript(c.t, nodes, workload, func(session *bench.Session) {
-		c.session = session
-		script()
+	plain := bench.NewWorkload()
+	plain.Duration, plain.ProofRate, plain.ShardCount = maxLoadDuration, 20, 2
+	plain.Transport, plain.SendTo = "http", nodes.Nodes[len(nodes.Nodes)-1].Name
+	plain.ReadFrom = fmt.Sprint("gateway-0..", devnettest.BalancedGatewayCount-1)
+	envelopes := *plain
+	// Some sections of an entry exist only if it has many payments.
+	envelopes.Rate, envelopes.BatchSize, envelopes.CallCount, envelopes.UsesAsset = 64, 32, 2, true
+	plain.Rate, plain.ShardIndex, plain.ReaderCount, plain.MerchantCount = *paymentRate, 1, 3, 3
+
+	envelopeHistory := benchtest.RunScript(c.t, nodes, &envelopes, func(*bench.Session) {
+		history = benchtest.RunScript(c.t, nodes, plain, func(session *bench.Session) {
+			c.session = session
+			script()
+		})
 	})
+	for _, payment := range slices.Concat(history.Payments, envelopeHistory.Payments) {
+		require.True(c.t, payment.Outcome.IsConfirmed(), "payment %s is %s", payment.Hash, payment.Outcome)
+	}
+	return history
 }
 
 // applyFault applies the arguments of "devnet fault", and records them in the history.

@@ -77,6 +77,7 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 	f := g.follower
 	state, final, err := g.stored.Restore(f.Context)
 	if err != nil {
+		f.StopIfUnsupported(err)
 		return
 	}
 	f.Logger.Info("state restored", "height", final.Block, "account_count", state.AccountCount())

@@ -2,6 +2,7 @@ package gatewaynode
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -25,7 +26,7 @@ type lightState struct{ follower *gatewayloop.Loop }
 func (s lightState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
 	for isReported := false; ; isReported = true {
 		state, final, err := s.DownloadSnapshot(ctx)
-		if err == nil || s.follower.StopIfUnsupported(err) {
+		if err == nil || errors.Is(err, chain.ErrUnsupportedProtocolVersion) {
 			return state, final, err
 		}
 		if !isReported {

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -17,6 +18,11 @@ func (p *Process) TryDownloadBlock(
 	ctx, cancel := context.WithTimeout(p.Context, BlockDownloadTimeout)
 	defer cancel()
 	block, err := download(ctx, number)
+	if errors.Is(err, chain.ErrMalformedEntry) {
+		p.malformedBlockLog.Do(func() {
+			p.Logger.Error("this release cannot decode a final block", "block", number, "error", err)
+		})
+	}
 	if err != nil {
 		p.StopIfUnsupported(err)
 		p.Logger.Debug("block download failed", "block", number, "error", err)

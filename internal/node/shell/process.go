@@ -44,6 +44,8 @@ type Process struct {
 	StoredFinalHeight uint64
 	// restarts holds the first argument of requestRestart.
 	restarts chan error
+	// malformedBlockLog reports the first downloaded block that does not decode.
+	malformedBlockLog sync.Once
 	// Context ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.
 	Context, Stopping context.Context
 	Tasks             *errgroup.Group

@@ -218,3 +218,15 @@ func TestQueryOfAllProducersDoesNotWaitForAPausedOne(t *testing.T) {
 		require.Equal(t, hedgeDelay, time.Since(startedAt))
 	})
 }
+
+// A node that starts after an activation that it lacks must stop, instead of asking for ever.
+func TestSnapshotOfAnUnsupportedVersionKeepsItsError(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 2)
+	client := newTestClient(final, final.Serve(t, 2, 1).Endpoint)
+	err := client.ReadSnapshot(t.Context(), 0, func(io.Reader) error {
+		return (chain.MaxProtocolVersion + 1).CheckSupport(2)
+	})
+	require.ErrorIs(t, err, chain.ErrUnsupportedProtocolVersion)
+	require.ErrorIs(t, err, chainview.ErrUnavailable)
+}

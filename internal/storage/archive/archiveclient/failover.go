@@ -164,11 +164,16 @@ type failures struct {
 	messages    []string
 	pruned      error
 	prunedCount int
+	// unsupported is the error for an answer of a protocol version that this release lacks, or nil.
+	unsupported error
 }
 
 func (f *failures) add(source *producer, err error) {
 	f.sources = append(f.sources, source)
 	f.messages = append(f.messages, fmt.Sprintf("%s: %s", source.Node, err))
+	if errors.Is(err, chain.ErrUnsupportedProtocolVersion) {
+		f.unsupported = err
+	}
 	if errors.Is(err, chainview.ErrPruned) {
 		if f.prunedCount++; !errors.Is(f.pruned, chainview.ErrPaymentPruned) {
 			f.pruned = err
@@ -178,6 +183,9 @@ func (f *failures) add(source *producer, err error) {
 
 // summarize returns ErrPruned only if every failure was that: a producer out of reach may have the block.
 func (f *failures) summarize() error {
+	if f.unsupported != nil {
+		return archiveapi.MarkUnavailable(f.unsupported)
+	}
 	if f.pruned != nil && f.prunedCount == len(f.messages) {
 		return f.pruned
 	}

@@ -79,3 +79,18 @@ At this rate a gateway has one payment per batch, so each payment wakes six thre
 
 An idle devnet receives 4,730 messages a second: 2,200 for the gateways' probes, 1,140 for the producers' reads of the log, 990 for heartbeats and 290 for statuses. Every period is already within a factor of about three of the
 250 ms that its proof lasts, so a quarter of the messages would leave no slack. What is left to try: gateways that space their Submits by the leader's spacing when CPU time is short, views of the log without the heartbeats that the reader has, and no probes from a gateway without clients.
+
+## Fewer threads
+
+The guess was that waking a second thread for each message is what makes 32 cores cost twice as much as 3. Three runs of 4 s at 3,000/s on 32 EPYC vCPUs, with 100,000 wallets and at most 2 core-seconds of steal time. The generator has cores of its own.
+
+| Nodes | Cores | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Default | 5.8, 5.5, 5.2 | 6.5, 6.0, 5.7 | 10.7, not recorded, 8.8 |
+| `GOMAXPROCS=2` | 5.3, 5.4, 4.9 | 6.0, 5.9, 5.6 | 8.6 in the last run |
+| `GOMAXPROCS=1` | 4.7, 4.6, 4.3 | 6.3, 6.1, 5.6 | 10.3, not recorded, 8.8 |
+| On 3 cores | 2.7, 2.7, 2.6 | 24, 20, 13 | 84, 82, 40 |
+| On 2 cores | 1.9, 1.8, 1.8 | 67, 33, 31 | 276, 128, 87 |
+
+One thread saves 18%, so a thread count that follows the load was not built. The cost is that of a message between two idle processes of a virtual machine: about 115 µs on a busy core, and 200 µs where the core must be woken.
+On 2 cores the nodes send 14,700 messages a second, of which a quarter are probes and their answers. No function has over 8% of the profile. Three cores at 10 ms would need half of today's messages, so fewer nodes on a batch's path.

@@ -99,3 +99,24 @@ Not proved: the printer, the compiler, the conversions, and the curve code. Diff
 
 At 3,000 payments/s on 20 nodes, verifying was 52 µs and signing 20 µs of 893 µs per payment, and both are per batch. Signatures arrive one at a time on the path to a preconfirmation, so lanes cannot be filled.
 Tables for the few known keys should cut a verification to a third, which is 0.1 core. That does not pay for a second verifier that must accept exactly the same signatures. Not built.
+
+## Affine additions
+
+Under load the recovery was 55% of the producers' CPU time with AVX2, and the kernels had no operation to spare. So the second attempt changed the curve code (d130aad2). The table above, which rejected
+affine additions, had counted one inversion for each use. The table of R and the generator's terms can share theirs.
+
+| Change | Effect, counted in vector operations of 308,000 |
+| --- | --- |
+| Three levels of affine additions, 980 operations each instead of 1,735. Each level builds a part of R's table and halves the generator's terms, which now have 12 bits (4.3 MiB). | About 30,000 fewer |
+| Karatsuba in the two kernels with two products | 5,400 fewer |
+| x times beta squared is a negated sum, not a product | 1,300 fewer |
+| Not taken: doubling as (x(3d - s), s^2 - 3d^2), with s = 2y^2 and d = 3x^3 - s. It was built and proved. | 1,002 for each doubling instead of 993 |
+| Not taken: a second table for 8R, so that pairs of R's digits add in affine form | The table costs what the pairs save |
+| Not taken: division polynomials for the table, with one inversion | About 4,000 fewer, for eleven more formulas |
+
+Outside the kernels, a lane's table entries now lie together and are gathered by transposition, the digits come from a table of 256 transitions, and the inversion is the binary GCD of Bernstein and Yang
+(2.2 µs on a busy core, where math/big took about 5). The groups of a pass share each inversion in lanes, which leaves 8 numbers to scalar code. Those parts were not timed alone.
+A wrong inverse of r would give a wrong key that is on the curve, so each lane checks it.
+
+On the shared Intel machine, the least of 12 alternating runs with AVX2 fell from 14.0 to 12.9 µs, and the median from 17.6 to 14.4. What is left cannot shrink much: 126 doublings are 45% of the
+operations, 45 Jacobian additions 28%, and the square root 12%.

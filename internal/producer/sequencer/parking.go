@@ -1,13 +1,14 @@
 package sequencer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/google/btree"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -23,31 +24,31 @@ const (
 	// maxParkedUnknownBytes is the share of senders with no balance and no history. A bad signature
 	// recovers to such a sender, so a flood of them cannot displace funded senders.
 	maxParkedUnknownBytes = 4 << 20
-	maxParkedPerSender    = 16384
+	// maxParkedPerSender is over a second of a sender at 50,000 payments/s, one of whose gateways may stall.
+	maxParkedPerSender = 65536
 	// evictionSlackBytes bounds the growth of a full table by requests that are larger than those they evict.
 	evictionSlackBytes = 1 << 20
-	// maxComparedCopyCount bounds the search for a copy among the requests with one nonce.
-	maxComparedCopyCount = 64
 	// An origin learns of a parked request minReportedAge after its arrival, and then each reportPeriod. A second copy would cost a signature check.
 	reportPeriod   = time.Second
 	minReportedAge = 100 * time.Millisecond
-	// minStallDuration is the time since a sender's last execution from which its queue is waiting for a resend, and not for the sequencer.
-	minStallDuration = 100 * time.Millisecond
-	// The time between scans grows with the table, which bounds their share of a core.
-	parkedBytesPerExpiryPeriod = 8 << 20
+	// scanCostPerSender spaces the scans of a table with many senders, which bounds their share of a core.
+	scanCostPerSender = time.Microsecond
 )
 
 // parking holds the requests that are ahead of their nonce or of the money that funds them.
 type parking struct {
 	// bySender is keyed by chain.Payment.GetNonceOwner, so each nonce key of an account counts as a sender.
-	bySender     map[common.Address]parkedSender
+	bySender  map[common.Address]*parkedSender
+	freeNodes *btree.FreeListG[parkedRequest]
+	// lastOrder is the highest parkedRequest.order.
+	lastOrder    uint64
 	small, large parkingUsage
 	// bucketCounts counts the requests by two bytes of their key in bySender, which spares most senders the lookup.
 	bucketCounts [1 << 12]int32
 	// unfundedCount counts the requests that lack funds.
 	unfundedCount int
-	// nextDeadline is at most the earliest deadline of a parked request.
-	nextDeadline monotime.Time
+	// scannedAt is the time of the last scan of the senders, and nextScanAt the earliest at which one of them is due.
+	scannedAt, nextScanAt monotime.Time
 	// reportAt is the earliest time of the next periodic report.
 	reportAt monotime.Time
 	// unreported holds the requests that have had no report since they were parked or got a copy. Some have left the table.
@@ -61,90 +62,63 @@ type parkingUsage struct {
 	originBytes map[wire.NodeID]int
 }
 
-type parkedSender struct {
-	// requests ascend by nonce.
-	requests []*Request
-	// activeAt is when a payment of the sender last executed, or arrived with a nonce that requests lacked.
-	activeAt monotime.Time
-	// executedAt is when a payment of the sender last executed while requests was not empty, or 0.
-	executedAt monotime.Time
+func newParking() parking {
+	return parking{
+		bySender:  map[common.Address]*parkedSender{},
+		freeNodes: btree.NewFreeListG[parkedRequest](btree.DefaultFreeListSize),
+	}
 }
 
-// isStalled reports whether a long queue loses nonces by timeouts while its first gap is still closing.
-//
-// A client may resend each payment alone after a backoff. Once those calls are out of phase, a fixed share of the nonces is missing
-// at any time, and the sender advances by a few payments per backoff, however idle the cluster is. If all calls end together
-// instead, all payments return within one backoff and execute, provided that the backoff is below the timeout.
-func (s parkedSender) isStalled(now monotime.Time) bool {
-	if len(s.requests) < shortQueueLength || s.executedAt == 0 || now-s.executedAt < minStallDuration || now-s.activeAt >= wire.MaxWait {
-		return false
+// getActiveTime returns parkedSender.activeAt, or 0 for a sender without requests.
+func (p *parking) getActiveTime(sender common.Address) monotime.Time {
+	if parked := p.bySender[sender]; parked != nil {
+		return parked.activeAt
 	}
-	isNonceKept, hasTimeout := false, false
-	for index, request := range s.requests {
-		if request.getParkingDeadline(s.activeAt) > now {
-			isNonceKept = true
-		} else if !request.IsResubmitted && !request.lacksFunds && request.ArrivedAt <= s.executedAt {
-			hasTimeout = true
-		}
-		if index+1 == len(s.requests) || s.requests[index+1].Payment.Nonce != request.Payment.Nonce {
-			// Only the loss of a nonce with a successor opens a gap.
-			if hasTimeout && !isNonceKept && index+1 < len(s.requests) {
-				return true
-			}
-			isNonceKept, hasTimeout = false, false
-		}
-	}
-	return false
+	return 0
 }
 
 // add parks request. At a bound it removes and returns the sender's request with the highest nonce, which may be request:
 // a full table that refused lower nonces could never execute what it holds.
 func (p *parking) add(request *Request) (evicted *Request) {
-	owner := request.Payment.GetNonceOwner()
+	owner, nonce := request.Payment.GetNonceOwner(), request.Payment.Nonce
 	parked := p.bySender[owner]
-	requests := parked.requests
-	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
-	if merged := mergeCopy(requests[:index], request); merged != nil {
-		p.unreported = append(p.unreported, merged)
+	if parked == nil {
+		parked = &parkedSender{requests: btree.NewWithFreeListG(queueTreeDegree, isParkedBefore, p.freeNodes)}
+	}
+	earlier, hasNonce := parked.findCopy(request)
+	if earlier != nil {
+		earlier.mergeCopy(request)
+		p.unreported = append(p.unreported, earlier)
 		return nil
 	}
-	if len(requests) >= maxParkedPerSender || p.isFull(request, len(requests), 0) {
-		if index == len(requests) || p.isFull(request, len(requests), evictionSlackBytes) {
+	queueLength := parked.requests.Len()
+	if queueLength >= maxParkedPerSender || p.isFull(request, queueLength, 0) {
+		highest, _ := parked.requests.Max()
+		if highest.nonce <= nonce || p.isFull(request, queueLength, evictionSlackBytes) {
 			return request
 		}
-		evicted, requests = requests[len(requests)-1], requests[:len(requests)-1]
+		parked.requests.DeleteMax()
+		evicted = highest.Request
 		p.account(evicted, -1)
 	}
-	if index == 0 || requests[index-1].Payment.Nonce != request.Payment.Nonce {
+	if !hasNonce {
 		parked.activeAt = max(parked.activeAt, request.ArrivedAt)
 	}
-	if deadline := request.getParkingDeadline(parked.activeAt); len(p.bySender) == 0 || deadline < p.nextDeadline {
-		p.nextDeadline = deadline
+	deadline := request.getParkingDeadline(parked.activeAt)
+	if len(p.bySender) == 0 {
+		p.nextScanAt = deadline
 	}
-	parked.requests = slices.Insert(requests, index, request)
-	p.bySender[owner] = parked
+	if queueLength == 0 {
+		parked.earliestDeadline = deadline
+		p.bySender[owner] = parked
+	}
+	parked.earliestDeadline = min(parked.earliestDeadline, deadline)
+	p.nextScanAt = min(p.nextScanAt, deadline)
+	p.lastOrder++
+	parked.requests.ReplaceOrInsert(parkedRequest{nonce, p.lastOrder, request})
 	p.account(request, 1)
 	p.unreported = append(p.unreported, request)
 	return evicted
-}
-
-// mergeCopy merges request into an earlier copy from its origin among the last of requests, and returns that copy, or nil.
-// An origin sends its unanswered payments again after a fault, which must neither take more room nor be refused for the lack of it.
-func mergeCopy(requests []*Request, request *Request) *Request {
-	for _, parked := range slices.Backward(requests[max(0, len(requests)-maxComparedCopyCount):]) {
-		if parked.Payment.Nonce != request.Payment.Nonce {
-			break
-		}
-		isCopy := parked.Payment.Hash == request.Payment.Hash && parked.Origin == request.Origin && parked.AttemptID == request.AttemptID
-		if isCopy && parked.RejectIf == request.RejectIf && parked.lacksFunds == request.lacksFunds {
-			parked.MergedCount += 1 + request.MergedCount
-			parked.MaxWait = max(parked.MaxWait, monotime.ToMicroseconds(min(request.GetDeadline()-parked.ArrivedAt, wire.MaxActiveWait)))
-			parked.NeedsAcceptance = parked.NeedsAcceptance || request.NeedsAcceptance
-			parked.IsResubmitted = parked.IsResubmitted || request.IsResubmitted
-			return parked
-		}
-	}
-	return nil
 }
 
 func (p *parking) getUsage(request *Request) *parkingUsage {
@@ -188,15 +162,19 @@ func (p *parking) account(request *Request, sign int) {
 }
 
 // resumeWhile moves the leading requests of sender that match into the inbox.
-func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destination *inbox, matches func(*Request) bool) {
-	parked, isParked := p.bySender[sender]
-	if !isParked {
+func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destination *inbox, matches func(parkedRequest) bool) {
+	parked := p.bySender[sender]
+	if parked == nil {
 		return
 	}
-	for ; len(parked.requests) > 0 && matches(parked.requests[0]); parked.requests = parked.requests[1:] {
-		p.resume(now, parked.requests[0], destination)
+	for first, isFound := parked.requests.Min(); isFound && matches(first); first, isFound = parked.requests.Min() {
+		parked.requests.DeleteMin()
+		p.resume(now, first.Request, destination)
 	}
-	p.store(sender, parked)
+	if parked.requests.Len() == 0 {
+		parked.requests.Clear(true)
+		delete(p.bySender, sender)
+	}
 }
 
 // resumeSuccessors records that the payment of sender with nonce has executed.
@@ -204,14 +182,9 @@ func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, non
 	if *p.getBucketCount(sender) == 0 {
 		return
 	}
-	parked, isParked := p.bySender[sender]
-	isDue := isParked && parked.requests[0].Payment.Nonce <= nonce+1
-	if isParked && (parked.activeAt != now || parked.executedAt != now) {
+	if parked := p.bySender[sender]; parked != nil {
 		parked.activeAt, parked.executedAt = now, now
-		p.bySender[sender] = parked
-	}
-	if isDue {
-		p.resumeWhile(now, sender, destination, func(request *Request) bool { return request.Payment.Nonce <= nonce+1 })
+		p.resumeWhile(now, sender, destination, func(first parkedRequest) bool { return first.nonce <= nonce+1 })
 	}
 }
 
@@ -221,68 +194,55 @@ func (p *parking) resume(now monotime.Time, request *Request, destination *inbox
 	destination.resume(request)
 }
 
-func (p *parking) store(sender common.Address, parked parkedSender) {
-	if len(parked.requests) == 0 {
-		delete(p.bySender, sender)
-	} else {
-		p.bySender[sender] = parked
-	}
+// listSenders returns the keys of bySender in a deterministic order.
+func (p *parking) listSenders() []common.Address {
+	return slices.SortedFunc(maps.Keys(p.bySender), common.Address.Cmp)
 }
 
 // resumeAll empties the table for the next leader.
 func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
-	p.unreported = nil
-	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
-		// A leader has judged the request, so its earlier hops were no forwarding loop.
-		request.ForwardCount = min(request.ForwardCount, 1)
-		if len(parked.requests) == 1 {
-			// The next leader takes the arrival for activity of the sender, and would start the wait again.
-			request.MaxWait = monotime.ToMicroseconds(request.getParkingDeadline(parked.activeAt) - request.ArrivedAt)
-		}
-		return true
-	})
-}
-
-// resumeExpired moves the requests whose wait has ended into the inbox. It removes and returns the clients' other requests of each stalled sender.
-func (p *parking) resumeExpired(now monotime.Time, destination *inbox) (evicted []*Request) {
-	if len(p.bySender) == 0 || now < p.nextDeadline {
-		return nil
-	}
-	evicted = p.evictStalled(now)
-	period := expiryPeriod * time.Duration(1+p.small.byteCount/parkedBytesPerExpiryPeriod)
-	p.nextDeadline = now + wire.MaxWait
-	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
-		deadline := request.getParkingDeadline(parked.activeAt)
-		if deadline > now {
-			p.nextDeadline = min(p.nextDeadline, max(deadline, now+period))
-		}
-		return deadline <= now
-	})
-	return evicted
-}
-
-// evictStalled removes and returns the clients' unexpired requests of the stalled senders, in a deterministic order.
-func (p *parking) evictStalled(now monotime.Time) (evicted []*Request) {
-	var senders []common.Address
-	for sender, parked := range p.bySender {
-		if parked.isStalled(now) {
-			senders = append(senders, sender)
-		}
-	}
-	slices.SortFunc(senders, common.Address.Cmp)
-	for _, sender := range senders {
+	for _, sender := range p.listSenders() {
 		parked := p.bySender[sender]
-		parked.requests = slices.DeleteFunc(parked.requests, func(request *Request) bool {
-			isEvicted := !request.IsResubmitted && request.getParkingDeadline(parked.activeAt) > now
-			if isEvicted {
-				p.account(request, -1)
-				evicted = append(evicted, request)
+		parked.requests.Ascend(func(next parkedRequest) bool {
+			// A leader has judged the request, so its earlier hops were no forwarding loop.
+			next.ForwardCount = min(next.ForwardCount, 1)
+			// The next leader knows of no retention. It takes an arrival for activity, and would start a lone wait again.
+			if parked.isRetained && next.isRetainable() || parked.requests.Len() == 1 {
+				next.MaxWait = monotime.ToMicroseconds(parked.getDeadline(next.Request) - next.ArrivedAt)
 			}
-			return isEvicted
+			p.resume(now, next.Request, destination)
+			return true
 		})
-		p.store(sender, parked)
 	}
-	return evicted
+	clear(p.bySender)
+	p.unreported = nil
+}
+
+// resumeExpired moves the requests whose wait has ended into the inbox, in a deterministic order.
+func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
+	spacing := expiryPeriod + time.Duration(len(p.bySender))*scanCostPerSender
+	if len(p.bySender) == 0 || now < max(p.nextScanAt, p.scannedAt+spacing) {
+		return
+	}
+	p.scannedAt = now
+	p.nextScanAt = now + wire.MaxWait
+	var groups [][]parkedRequest
+	for sender, parked := range p.bySender {
+		if now >= parked.getScanTime() {
+			if expired := parked.takeExpired(now); len(expired) > 0 {
+				groups = append(groups, expired)
+			}
+		}
+		if parked.requests.Len() == 0 {
+			delete(p.bySender, sender)
+		} else {
+			p.nextScanAt = min(p.nextScanAt, parked.getScanTime())
+		}
+	}
+	slices.SortFunc(groups, func(left, right []parkedRequest) int { return cmp.Compare(left[0].order, right[0].order) })
+	for _, expired := range slices.Concat(groups...) {
+		p.resume(now, expired.Request, destination)
+	}
 }
 
 // appendReported appends the requests that are due for a report, in a deterministic order. Some may have left the table.
@@ -294,36 +254,13 @@ func (p *parking) appendReported(now monotime.Time, reported []*Request) []*Requ
 		return reported
 	}
 	p.reportAt = now + reportPeriod
-	for _, sender := range slices.SortedFunc(maps.Keys(p.bySender), common.Address.Cmp) {
-		for _, request := range p.bySender[sender].requests {
-			if now-request.ArrivedAt >= minReportedAge {
-				reported = append(reported, request)
+	for _, sender := range p.listSenders() {
+		p.bySender[sender].requests.Ascend(func(parked parkedRequest) bool {
+			if now-parked.ArrivedAt >= minReportedAge {
+				reported = append(reported, parked.Request)
 			}
-		}
+			return true
+		})
 	}
 	return reported
-}
-
-// resumeMatching moves all requests that match into the inbox, in a deterministic order.
-func (p *parking) resumeMatching(now monotime.Time, destination *inbox, matches func(*Request, parkedSender) bool) {
-	var groups [][]*Request
-	for sender, parked := range p.bySender {
-		var matched []*Request
-		parked.requests = slices.DeleteFunc(parked.requests, func(request *Request) bool {
-			isMatch := matches(request, parked)
-			if isMatch {
-				matched = append(matched, request)
-			}
-			return isMatch
-		})
-		if p.store(sender, parked); len(matched) > 0 {
-			groups = append(groups, matched)
-		}
-	}
-	slices.SortFunc(groups, func(first, second []*Request) int {
-		return first[0].Payment.GetNonceOwner().Cmp(second[0].Payment.GetNonceOwner())
-	})
-	for _, request := range slices.Concat(groups...) {
-		p.resume(now, request, destination)
-	}
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func newParkedRequest(origin wire.NodeID, sender byte, nonce uint64, raw []byte) *Request {
@@ -24,7 +22,7 @@ func TestParkedPaymentsOfOneOriginAndSizeLeaveRoomForOthers(t *testing.T) {
 	small, large := make([]byte, 110), make([]byte, wire.LargePaymentBytes)
 	for _, sizes := range [][2][]byte{{small, large}, {large, small}} {
 		flooded, other := sizes[0], sizes[1]
-		table, originBytes := parking{bySender: map[common.Address]parkedSender{}}, 0
+		table, originBytes := newParking(), 0
 		for nonce := range uint64(1000) {
 			for sender := range byte(60) {
 				if table.add(newParkedRequest(wire.Gateway(0), sender, nonce, flooded)) == nil {
@@ -47,7 +45,7 @@ func TestCopiesOfAParkedPaymentShareOneRequestAndOneRefusal(t *testing.T) {
 	}
 	require.Len(t, l.parking.bySender, 1)
 	for _, parked := range l.parking.bySender {
-		require.Len(t, parked.requests, 1)
+		require.Equal(t, 1, parked.requests.Len())
 	}
 	l.now += wire.MaxWait
 	l.requireBatch(t)
@@ -102,38 +100,29 @@ func TestBacklogOfIndependentRetriesDrains(t *testing.T) {
 
 func TestBacklogDrainsWithABackoffAboveTheTimeout(t *testing.T) {
 	const paymentCount = 500
-	executedCount := countExecutedRetries(0, paymentCount, time.Second, 1500*time.Millisecond, 30*time.Second)
-	require.Positive(t, executedCount)
-	knownbug.ExpectFailure(t, "promise-43", func() error {
-		if executedCount < paymentCount {
-			return fmt.Errorf("%d of %d payments executed in 30 s", executedCount, paymentCount)
-		}
-		return nil
-	})
+	for seed := range uint64(5) {
+		executedCount := countExecutedRetries(seed, paymentCount, time.Second, 1500*time.Millisecond, 7*time.Second)
+		require.Equal(t, paymentCount, executedCount, "seed %d", seed)
+	}
 }
 
-func TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue(t *testing.T) {
+func TestOnlyTheClientPaymentsOfAnAdvancingQueueOutliveTheirCalls(t *testing.T) {
 	const timeout, expiringNonce, successorCount = time.Second, 2, shortQueueLength
-	type setup struct {
-		isGapUnchanged, isExecuting, hasSecondCall, isExpiringResubmitted, areSuccessorsResubmitted bool
-		removedCount                                                                                uint64
-	}
 	for name, test := range map[string]struct {
-		setup
-		expectedCount int
+		isGapUnchanged, hasSecondCall, isResubmitted bool
+		removedCount                                 uint64
+		refusedCount                                 int
 	}{
-		"a stalled queue":                {expectedCount: successorCount},
-		"a gap that has not narrowed":    {setup: setup{isGapUnchanged: true}},
-		"a sender that executes":         {setup: setup{isExecuting: true}},
-		"a nonce that has a second call": {setup: setup{hasSecondCall: true}},
-		"a resubmitted payment expires":  {setup: setup{isExpiringResubmitted: true}},
-		"resubmitted successors":         {setup: setup{areSuccessorsResubmitted: true}},
-		"a short queue":                  {setup: setup{removedCount: 2}},
+		"an advancing queue":            {},
+		"a gap that has not narrowed":   {isGapUnchanged: true, refusedCount: 1},
+		"a newer copy replaces the old": {hasSecondCall: true, refusedCount: 1},
+		"a resubmitted payment":         {isResubmitted: true, refusedCount: 1},
+		"a short queue":                 {removedCount: 2, refusedCount: 1},
 	} {
 		l := newLeader()
-		l.submitWithTimeout(l.signTransfer(expiringNonce), timeout, test.isExpiringResubmitted)
+		l.submitWithTimeout(l.signTransfer(expiringNonce), timeout, test.isResubmitted)
 		for index := range successorCount - test.removedCount {
-			l.submitWithTimeout(l.signTransfer(expiringNonce+1+index), 2*timeout, test.areSuccessorsResubmitted)
+			l.submitWithTimeout(l.signTransfer(expiringNonce+1+index), 2*timeout, false)
 		}
 		if test.hasSecondCall {
 			payment := l.signTransfer(expiringNonce)
@@ -142,22 +131,54 @@ func TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue(t *testing.T) {
 			}})
 		}
 		l.requireBatch(t)
-		expiresAt := l.now + timeout
-		if test.isExecuting {
-			l.now = expiresAt - minStallDuration/2
-		}
 		if !test.isGapUnchanged {
 			l.requireBatch(t, l.submitTransfer(0, 0, 0))
 		}
-		l.now = expiresAt
+		start := l.now
+		l.now = start + timeout
 		l.requireBatch(t)
-		counts := map[wire.RefusalCode]int{}
-		for _, refused := range l.TakeRefused(l.now) {
-			counts[refused.Refusal.Code]++
-			require.Equal(t, refused.Refusal.Code == wire.RefusalUnavailable, refused.Refusal.IsEviction, name)
+		refused := l.TakeRefused(l.now)
+		require.Len(t, refused, test.refusedCount, name)
+
+		l.now = start + retentionTime
+		l.requireBatch(t)
+		for _, next := range append(refused, l.TakeRefused(l.now)...) {
+			require.Equal(t, wire.RefusalNonceTooHigh, next.Refusal.Code, name)
 		}
-		require.Equal(t, 1, counts[wire.RefusalNonceTooHigh], name)
-		require.Equal(t, test.expectedCount, counts[wire.RefusalUnavailable], name)
+		require.Empty(t, l.parking.bySender, name)
+		require.Zero(t, l.parking.small.byteCount, name)
+	}
+}
+
+func TestNextLeaderGetsTheRestOfARetention(t *testing.T) {
+	l := newLeader()
+	for nonce := range uint64(shortQueueLength) {
+		l.submitWithTimeout(l.signTransfer(2+nonce), time.Second, false)
+	}
+	l.requireBatch(t, l.submitTransfer(0, 0, 0))
+	expected := l.now + retentionTime
+	l.now += time.Second
+	l.requireBatch(t)
+	l.StepDown(l.now)
+	require.Equal(t, expected, l.TakeForForwarding(l.now).GetDeadline())
+}
+
+// BenchmarkParkingOfAFastSender keeps the successors of a late gateway parked, and fills their gaps from the middle.
+func BenchmarkParkingOfAFastSender(b *testing.B) {
+	const depth, spacing = 15_000, 20 * time.Microsecond
+	table, now, raw := newParking(), monotime.Origin, make([]byte, 110)
+	var resumed inbox
+	for nonce := uint64(0); b.Loop(); nonce += 2 {
+		now += 2 * spacing
+		for _, parkedNonce := range []uint64{nonce + depth, nonce + depth/2 + 1} {
+			request := newParkedRequest(wire.Gateway(uint16(nonce%12)), 1, parkedNonce, raw)
+			request.ArrivedAt = now
+			request.MaxWait = monotime.ToMicroseconds(wire.MaxWait / 4)
+			table.add(request)
+		}
+		table.resumeSuccessors(now, common.Address{1}, nonce, &resumed)
+		table.resumeExpired(now, &resumed)
+		resumed, table.unreported = inbox{}, table.unreported[:0]
 	}
 }
 

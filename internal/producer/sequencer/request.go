@@ -46,6 +46,18 @@ func (r *Request) getParkingDeadline(senderActiveAt monotime.Time) monotime.Time
 	return min(r.GetDeadline(), max(r.ArrivedAt, senderActiveAt)+wire.MaxWait)
 }
 
+// isRetainable reports whether the request may outlive its call. The origin of a resubmitted one needs a verdict.
+func (r *Request) isRetainable() bool { return !r.IsResubmitted && !r.lacksFunds }
+
+// mergeCopy makes r stand for a later copy too. An origin sends its unanswered payments again after a fault, which
+// must neither take more room nor be refused for the lack of it.
+func (r *Request) mergeCopy(later *Request) {
+	r.MergedCount += 1 + later.MergedCount
+	r.MaxWait = max(r.MaxWait, monotime.ToMicroseconds(min(later.GetDeadline()-r.ArrivedAt, wire.MaxActiveWait)))
+	r.NeedsAcceptance = r.NeedsAcceptance || later.NeedsAcceptance
+	r.IsResubmitted = r.IsResubmitted || later.IsResubmitted
+}
+
 func (r *Request) isLarge() bool { return wire.IsLargePayment(r.Raw) }
 
 func (r *Request) getMemoryBytes() int { return len(r.Raw) + queuedRequestExtraBytes }

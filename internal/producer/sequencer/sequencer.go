@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -108,7 +107,7 @@ func New(
 ) *Sequencer {
 	return &Sequencer{
 		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots, getUnixTime: getUnixTime,
-		parking: parking{bySender: map[common.Address]parkedSender{}}, voidCandidates: map[uint64][]*chain.Entry{},
+		parking: newParking(), voidCandidates: map[uint64][]*chain.Entry{},
 	}
 }
 
@@ -232,12 +231,7 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	if !s.CanExecute() {
 		return 0
 	}
-	for _, evicted := range s.parking.resumeExpired(now, &s.inbox) {
-		s.refuse(evicted, wire.Refusal{
-			Code: wire.RefusalUnavailable, IsEviction: true,
-			Message: "payments of this sender time out behind a nonce gap; send all of them again, in nonce order",
-		})
-	}
+	s.parking.resumeExpired(now, &s.inbox)
 	s.reported = s.parking.appendReported(now, s.reported)
 	header, previousBytes := s.getDraftHeader(), s.block.byteCount
 	if s.isTimestampStale(&header) {
@@ -323,7 +317,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		}
 		if s.parking.unfundedCount > 0 {
 			for _, transfer := range payment.Transfers() {
-				s.parking.resumeWhile(now, transfer.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
+				s.parking.resumeWhile(now, transfer.To, &s.inbox, func(parked parkedRequest) bool { return parked.lacksFunds })
 			}
 		}
 		return true
@@ -334,7 +328,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		return false
 	}
 	request.lacksFunds = code == wire.RefusalInsufficientFunds
-	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[payment.GetNonceOwner()].activeAt) {
+	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.getActiveTime(payment.GetNonceOwner())) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
 		if evicted := s.parking.add(request); evicted != nil {
 			s.refuse(evicted, wire.Refusal{

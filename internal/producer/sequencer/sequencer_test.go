@@ -166,6 +166,8 @@ func (l *leader) parkTransfers(t *testing.T, count int) (last common.Hash) {
 		payment := template
 		payment.Nonce, payment.Hash = uint64(index)+1, common.Hash{byte(index), byte(index >> 8)}
 		last = l.submit(&payment, 0)
+		// One origin may park fewer than one sender.
+		l.inbox.small.peek().Origin = wire.Gateway(uint16(index % 4))
 		l.requireBatch(t)
 	}
 	return last
@@ -182,7 +184,7 @@ func TestFullParkingEvictsTheHighestNonce(t *testing.T) {
 }
 
 func TestEvictionByLargerRequestsKeepsTheByteBound(t *testing.T) {
-	table := parking{bySender: map[common.Address]parkedSender{}}
+	table := newParking()
 	for nonce, raw := range slices.Backward([][]byte{make([]byte, 4000), make([]byte, 100)}) {
 		for range maxParkedPerSender {
 			table.add(&Request{Submission: wire.Submission{Raw: raw, Payment: &chain.Payment{Nonce: uint64(nonce)}}, isUnknownSender: true})
@@ -207,12 +209,12 @@ func TestParkedRequestsAreForwardedGraduallyAndDelayNoNewOne(t *testing.T) {
 	if takeAll(); last != arrival || forwardedCount > maxParkedPerSender/2 {
 		t.Fatalf("the first step forwarded %d requests up to %x, expected under half of the table and then %x", forwardedCount, last, arrival)
 	}
-	for range 2 {
+	for range maxParkedPerSender * resumedForwardSpacing / resumedForwardBurst {
 		l.now += resumedForwardBurst
 		takeAll()
 	}
 	if forwardedCount != maxParkedPerSender+1 {
-		t.Fatalf("three steps forwarded %d requests, expected %d", forwardedCount, maxParkedPerSender+1)
+		t.Fatalf("all steps forwarded %d requests, expected %d", forwardedCount, maxParkedPerSender+1)
 	}
 }
 

@@ -200,7 +200,7 @@ func (c *Client) retry(ctx context.Context, method string, attempt func(context.
 		if ctx.Err() == nil {
 			lastError = err
 		}
-		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+		if ctxtime.Sleep(ctx, computeResendDelay(failureCount, err)) != nil {
 			return fmt.Errorf("%s: %w", method, describeCancellation(ctx, lastError))
 		}
 	}

@@ -95,7 +95,7 @@ func getCode(err error) int {
 type errorData struct {
 	// Limit is the name of the limit that refused the call.
 	Limit string
-	// RetryAfterMilliseconds is the least pause before a payment that was refused for overload is sent again.
+	// RetryAfterMilliseconds is the least pause before a call that was refused for overload is made again.
 	RetryAfterMilliseconds uint16
 	// NeedsToken is set if a poll was refused for a missing or expired token.
 	NeedsToken bool

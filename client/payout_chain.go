@@ -55,7 +55,7 @@ func sendInOrder[Signed signedPayment](ctx context.Context, c *Client, payments 
 		failureCount++
 		refusal := results[index].err
 		if isDefinite(refusal) || failureCount == maxSendAttempts ||
-			ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+			ctxtime.Sleep(ctx, computeResendDelay(failureCount, refusal)) != nil {
 			return sentCount, refusal
 		}
 	}

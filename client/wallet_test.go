@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -213,6 +214,24 @@ func TestResendWaitsAsLongAsTheRefusalAsks(t *testing.T) {
 	require.Len(t, attemptTimes, 4)
 	assert.GreaterOrEqual(t, attemptTimes[1].Sub(attemptTimes[0]), retryAfter)
 	assert.GreaterOrEqual(t, attemptTimes[3].Sub(attemptTimes[2]), retryAfter)
+}
+
+func TestCallWaitsAsLongAsTheRefusalAsks(t *testing.T) {
+	const retryAfter = 300 * time.Millisecond
+	cluster := newFakeCluster()
+	var attemptTimes []time.Time
+	cluster.intercept = func(*chain.Payment) error {
+		attemptTimes = append(attemptTimes, time.Now())
+		if len(attemptTimes) > 1 {
+			return nil
+		}
+		data := map[string]int64{"retryAfterMilliseconds": retryAfter.Milliseconds()}
+		return nodeError{client.CodeUnavailable, "overloaded", data}
+	}
+	connection, _ := newWallet(t, 0, cluster.startGateway(t, nil))
+	raw := hexutil.Bytes(network.SignPayment(1, 0, merchant, 1, nil).Raw)
+	require.NoError(t, connection.Call(newContext(t), nil, "eth_sendRawTransactionSync", raw, 1000))
+	assert.GreaterOrEqual(t, attemptTimes[1].Sub(attemptTimes[0]), retryAfter)
 }
 
 func TestFailoverSkipsAGatewayThatTimedOut(t *testing.T) {

@@ -54,6 +54,7 @@ const defaultTimeoutMilliseconds = 60_000;
 /** Ends within the default timeout, so that a refused payment with an expiring nonce gets its verdict. */
 const defaultValiditySeconds = 45;
 const retryDelayMilliseconds = 250;
+const maxRetryAfterMilliseconds = 10_000;
 const envelopeFields = ["calls", "validAfter", "validBefore", "nonceKey", "feePayer"];
 const codeInvalid = -32000;
 const codeNonceGap = 6;
@@ -98,9 +99,22 @@ async function repeatSend(client: Client, serializedTransaction: Hex, options: S
     } catch (error) {
       if (isDeclined(error, mayExecuteLater)) throw error;
       if (Date.now() >= deadline) throw new OutcomeUnknownError(serializedTransaction, error);
+      const delayMilliseconds = getRetryAfterMilliseconds(error) + retryDelayMilliseconds * (1 + Math.random());
+      await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
     }
-    await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds * (1 + Math.random())));
   }
+}
+
+function findRefusal(error: unknown): RpcRequestError | undefined {
+  const refusal = error instanceof BaseError ? error.walk((cause) => cause instanceof RpcRequestError) : null;
+  return refusal instanceof RpcRequestError ? refusal : undefined;
+}
+
+/** Returns the pause that an overloaded node asks for, or 0. */
+function getRetryAfterMilliseconds(error: unknown): number {
+  const data = findRefusal(error)?.data as { retryAfterMilliseconds?: unknown } | null | undefined;
+  const milliseconds = data?.retryAfterMilliseconds;
+  return typeof milliseconds === "number" ? Math.min(Math.max(milliseconds, 0), maxRetryAfterMilliseconds) : 0;
 }
 
 /** These refusals hold in every later state. The last ones are about the bytes that the sender has signed. */
@@ -112,9 +126,7 @@ const permanentRefusal = new RegExp(`^(${[
 
 /** Any other refusal may end, such as a lack of funds or a freeze, and whoever holds a copy can then execute it. */
 function isDeclined(error: unknown, mayExecuteLater: boolean): boolean {
-  const refusal = error instanceof BaseError ? error.walk((cause) => cause instanceof RpcRequestError) : null;
-  if (!(refusal instanceof RpcRequestError) || (refusal.code !== codeInvalid && refusal.code !== codeNonceGap)) {
-    return false;
-  }
+  const refusal = findRefusal(error);
+  if (refusal === undefined || (refusal.code !== codeInvalid && refusal.code !== codeNonceGap)) return false;
   return !mayExecuteLater || refusal.details.includes("permanently rejected") || permanentRefusal.test(refusal.details);
 }

@@ -43,6 +43,16 @@ test("a payment is signed once, stored first, and repeated while a copy may exec
   assert.deepEqual(sent, [sent[0], sent[0], sent[0]]);
 });
 
+test("a resend waits as long as the refusal asks", async () => {
+  const retryAfterMilliseconds = 700;
+  const overloaded = { error: { code: -32005, message: "overloaded", data: { retryAfterMilliseconds } } };
+  const { sent, wallet } = createWallet(overloaded, receipt);
+  let signedAt = 0;
+  await sendPayment(wallet, { to, value: 1n, onSigned: () => (signedAt = performance.now()) });
+  assert.equal(sent.length, 2);
+  assert.ok(performance.now() - signedAt >= retryAfterMilliseconds);
+});
+
 test("viem's own receipts have the type of the added fields", async () => {
   const paid = await createWallet(receipt).wallet.sendTransactionSync({ to, value: 1n });
   assert.equal(paid.confirmation satisfies string, "preconfirmed");

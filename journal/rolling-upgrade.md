@@ -12,4 +12,24 @@ The archive protocol is not negotiated, so the check requires the same one. A re
 
 **Result.** `TestRollingUpgradeAndItsRollbackInterruptNoPayment` upgrades 11 nodes to a build with a later message version and back, at 100 payments/s on four busy cores. The longest pauses of three runs were 230, 211 and 126 ms.
 
-**Limits.** Both builds of the test encode the same bytes, because only one message version exists. Its clients retry at another gateway themselves, with no load balancer.
+## Two real builds
+
+**Problem.** No two different builds had run together, and no load balancer had been in front of them.
+
+| Source of the second message version | Verdict |
+| --- | --- |
+| A real change on main after the base | Not found. Messages skip unknown fields and types, and a hello skips trailing bytes, so every small useful change needs no version. One that needs it would stop sending something, such as the certificate in each heartbeat. That is a change of the hot path, and was not worth making for a test. |
+| The same source twice, with another constant | The earlier test. It cannot see a format that has changed since the base. |
+| The commit in `rolling-base`, against this source with an overlay | Chosen. The overlay raises the message and protocol versions, and adds a field to twelve messages, signed ones included. The base is a real older program, so any later change of a format fails the test. |
+
+`TestRollingUpgradeFromTheBase` takes about 35 s and its two builds. `BenchmarkRollingUpgrade` measures the pause, which a busy machine can stretch.
+
+**What it found.**
+
+- The first version sent 200 single payments a second, and missed a real change: a new section that only batches of 8 or more payments have. A run at 3,000/s left a gateway of the base stale for ever.
+  The first guess was a stuck download. The test now also sends envelopes in batches of 32, and fails on that pair of commits.
+- That gateway logged nothing, because failed downloads were logged at debug level. A block that does not decode is now an error in the log.
+- [ops-135](ops-135-old-gateway-waits-for-ever.md).
+- The status page had each node's release only in a tooltip.
+
+**Not covered.** The next protocol version of the overlay differs only in its number. No release has yet raised the data directory's version at an activation instead of at its start: `RaiseVersion` must then move.

@@ -115,6 +115,10 @@ func (c *cluster) testBalancersWithOneProducerLeft(t *testing.T, balancers map[s
 	defer c.Fault("resume", "producer-0,producer-1")
 	for _, address := range c.ListRPCURLs("gateway") {
 		c.waitUntilStale(t, address)
+		// The mark precedes the survivor's step down, until which a gateway still forwards payments to it.
+		dialEndpoint(t, address).waitUntil(func(_ gjson.Result, err error) bool {
+			return err != nil && strings.Contains(err.Error(), "/provisional")
+		}, "eth_getBalance", c.genesis.FeeAccount, "latest")
 	}
 	for name, balancerURL := range balancers {
 		require.True(t, postCall(t, balancerURL, "eth_blockNumber").Get("stale").Bool(), name)

@@ -54,7 +54,8 @@ type locatedPayment struct {
 }
 
 func (a *api) locatePayment(call *jsonrpc.Call, hash common.Hash) (locatedPayment, error) {
-	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+	record, err := a.getDetailedPayment(call, hash, chainview.DetailProof,
+		chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
 	if err := authorizePayment(call, record.Payment); err != nil {
 		return locatedPayment{}, err
 	}

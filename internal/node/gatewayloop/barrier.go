@@ -15,6 +15,11 @@ import (
 const (
 	barriersPerSecond = 300
 	barrierBurst      = 300
+	// A probe counts once for every readsPerProbeCost reads of the one before, and at most maxProbeCost times. So a
+	// gateway with thousands of reads a second answers them in larger groups, which take fewer wake-ups on every node.
+	// See journal/wallet-calls.md.
+	readsPerProbeCost = 4
+	maxProbeCost      = 3
 )
 
 // probePacer passes the readers' requests for one kind of probe to a follower at a bounded rate.
@@ -27,6 +32,8 @@ type probePacer struct {
 		limiter *rate.Limiter
 		// isScheduled is set while a timer runs that will request a probe.
 		isScheduled bool
+		// readCount counts the calls of requestProbe since the last probe was scheduled.
+		readCount int
 	}
 }
 
@@ -39,11 +46,14 @@ func newProbePacer(f *Loop, requestedAt *atomic.Int64) *probePacer {
 // requestProbe arranges a probe at or after since, which is in the past.
 func (p *probePacer) requestProbe(since monotime.Time) {
 	p.mu.Lock()
+	p.mu.readCount++
 	if p.mu.isScheduled || p.requestedAt.Load() >= int64(since) {
 		p.mu.Unlock()
 		return
 	}
-	delay := p.mu.limiter.Reserve().Delay()
+	cost := min(max(p.mu.readCount/readsPerProbeCost, 1), maxProbeCost)
+	delay := p.mu.limiter.ReserveN(time.Now(), cost).Delay()
+	p.mu.readCount = 0
 	p.mu.isScheduled = true
 	p.mu.Unlock()
 	if delay > 0 {

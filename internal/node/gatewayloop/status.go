@@ -31,6 +31,9 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 	if query.Local, err = b.getLocalStatus(hash); err != nil {
 		return chainview.PaymentRecord{}, err
 	}
+	if request.Detail == chainview.DetailProof && b.isPreconfirmedInOpenBlock(&query) {
+		return query.Local.Record, nil
+	}
 	if !query.Local.IsComplete {
 		var final *chainview.PaymentRecord
 		// The node is running, so the read cannot fail.
@@ -77,6 +80,14 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 			return chainview.PaymentRecord{}, err
 		}
 	}
+}
+
+// isPreconfirmedInOpenBlock reports whether a fresh view holds the payment as preconfirmed, and no node can have shown
+// its block as sealed when the request arrived. A barrier could then not change its status.
+func (b *backend) isPreconfirmedInOpenBlock(query *gateway.StatusQuery) bool {
+	local := &query.Local
+	return local.Record.Status == chainview.StatusPreconfirmed && local.Record.HasQuorum &&
+		!b.needsBarrier(local.Proofs, chainview.Consistency{}, query.BarrierAt)
 }
 
 // checkRecordIsCurrent refuses an open outcome from a view that is older than one which this producer had before its restart.

@@ -33,6 +33,9 @@ const (
 	DetailPosition
 	// DetailContent is DetailStatus, but ends once PaymentRecord.Unplaced is found.
 	DetailContent
+	// DetailProof is DetailStatus, but needs no barrier for a payment that a fresh view holds as preconfirmed, unless
+	// its block is due. That is the evidence on which a send is answered.
+	DetailProof
 )
 
 // Request is the context of a client's call. A Backend treats any other context as a request that has just

@@ -118,7 +118,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 }
 
 func (f *benchFlags) buildOptions(stderr io.Writer) (bench.Options, error) {
-	options := bench.Options{Log: stderr}
+	options := bench.Options{Log: stderr, OwnsProcess: true}
 	if f.isQuiet {
 		options.Log = io.Discard
 	}

@@ -157,7 +157,7 @@ func (p *planner) addPayment(now time.Duration, batchIndex int) {
 		payment.Sender, payment.Flags = p.senders.getWallet(0), checker.FlagHotSender
 		endpoint = int(p.getNonce(payment.Sender))
 	}
-	if p.workload.BatchSize > 1 {
+	if p.workload.BatchSize > 1 || p.workload.IsSpread {
 		endpoint = batchIndex
 	}
 	payment.Nonce = p.takeNonce(payment.Sender)

@@ -49,6 +49,8 @@ type Options struct {
 	FundingKey *ecdsa.PrivateKey
 	// FloorDirectory, if set, is where a bare quorum write is timed before the load.
 	FloorDirectory string
+	// OwnsProcess permits the run to lower GOMAXPROCS during the load.
+	OwnsProcess bool
 	// Script, if set, runs beside the load, which ends when it returns.
 	Script func(context.Context, *Session) error
 }
@@ -197,6 +199,8 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	// ballast is never touched, and postpones it. See journal/reader-scale.md.
 	defer runtime.KeepAlive(make([]byte, min(r.workload.getStreamCount()*ballastBytesPerStream, maxBallastBytes)))
 	runtime.GC()
+	restoreThreads := r.limitThreads()
+	defer restoreThreads()
 	observer, err := startObserver()
 	if err != nil {
 		return nil, fmt.Errorf("start the process that times the blocks: %w", err)
@@ -254,6 +258,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	load.Wait()
 	pollers.stop()
 	closeConnections(r.generator.connections)
+	restoreThreads()
 
 	r.logf("checking the final chain")
 	sealedHeight, _ := r.heads.getHeights()

@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/hex"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 
@@ -20,6 +21,9 @@ const (
 	maxNodeSessionCount = 3072
 	// The sessions of all nodes may use the limit of open files divided by sessionFileDivisor.
 	sessionFileDivisor = 2
+	// One thread makes about 12,000 payments' calls a second. Half of that leaves room for bursts and for TLS.
+	paymentsPerThread    = 6250
+	minWalletThreadCount = 8
 )
 
 // walletDriver makes the calls of --wallet-calls. For each payment these are the two of viem's sendTransactionSync,
@@ -51,6 +55,17 @@ func newWalletDriver(r *run, tokens []string) (*walletDriver, error) {
 	}
 	d.verificationStride = uint32(min(math.Ceil(r.workload.Rate/r.workload.ProofRate), math.MaxUint32))
 	return d, nil
+}
+
+// limitThreads lowers GOMAXPROCS for a run with wallet calls. With a thread for every core, each response would wake
+// one, and the generator would take a quarter more CPU time from a cluster on its machine.
+func (r *run) limitThreads() (restore func()) {
+	if r.wallets == nil || !r.options.OwnsProcess {
+		return func() {}
+	}
+	neededCount := int((r.workload.Rate + r.workload.ReadRate) / paymentsPerThread)
+	previousCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minWalletThreadCount, neededCount)))
+	return func() { runtime.GOMAXPROCS(previousCount) }
 }
 
 // openConnections returns one connection for each node that gets payments.

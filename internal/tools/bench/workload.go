@@ -63,6 +63,7 @@ type Workload struct {
 	ResendBudget     float64
 	ResendBackoff    time.Duration
 	DrainTimeout     time.Duration
+	IsSpread         bool
 	ProofRate        float64
 
 	ReadFrom                            string
@@ -99,6 +100,7 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&w.ShardCount, "shards", 1, "number of bench processes in the run")
 	flags.Float64Var(&w.ZipfExponent, "zipf", 1.1,
 		"exponent of the Zipf distribution of senders and receivers, above 1; 0 is uniform")
+	flags.BoolVar(&w.IsSpread, "spread", false, "send each payment to the next endpoint, as a load balancer does")
 	flags.Float64Var(&w.HotSenderShare, "hot-sender", 0, "share of the payments from one sender, spread over all endpoints")
 	flags.Float64Var(&w.HotReceiverShare, "hot-receiver", 0, "share of the payments to one receiver")
 	flags.Float64Var(&w.DuplicateShare, "duplicates", 0, "share of the payments that are also sent to a second endpoint")

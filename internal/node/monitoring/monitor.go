@@ -12,6 +12,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/node/starvation"
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -82,6 +83,8 @@ type Monitor struct {
 	Producer Snapshot[producer.Status]
 	Broker   Snapshot[broker.Status]
 	Gateway  Snapshot[gateway.Status]
+	// Starvation runs only in a gateway.
+	Starvation starvation.Detector
 
 	options   Options
 	startedAt time.Time

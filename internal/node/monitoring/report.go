@@ -23,6 +23,8 @@ type Report struct {
 	// NotReadyReason is empty if /readyz succeeds.
 	NotReadyReason string             `json:"notReadyReason,omitempty"`
 	LoopAges       map[string]float64 `json:"loopAges"`
+	// TimerLag is starvation.Detector.GetLag of a gateway.
+	TimerLag float64 `json:"timerLag,omitempty"`
 	// ConnectedNodes names the nodes whose links to this one all show recent progress. It is nil until the node has a mesh.
 	ConnectedNodes []string        `json:"connectedNodes"`
 	Producer       *ProducerReport `json:"producer,omitempty"`
@@ -115,7 +117,7 @@ func (m *Monitor) BuildReport() *Report {
 	report := &Report{
 		Name: m.options.Node.String(), Version: m.options.Version, LoopAges: map[string]float64{},
 		MinProtocolVersion: chain.MinProtocolVersion, MaxProtocolVersion: chain.MaxProtocolVersion,
-		LinkVersions: GetLinkVersions(),
+		LinkVersions: GetLinkVersions(), TimerLag: m.Starvation.GetLag().Seconds(),
 	}
 	if err := m.options.CheckReady(); err != nil {
 		report.NotReadyReason = err.Error()

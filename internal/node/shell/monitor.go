@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/node/adminport"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/node/starvation"
 	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -89,7 +91,7 @@ func (m *Monitor) checkReady() error {
 	if err := m.RetiredKeyError.Load(); err != nil {
 		return *err
 	}
-	return m.Observer.CheckHistory()
+	return cmp.Or(m.Observer.CheckHistory(), m.Observer.Starvation.Check())
 }
 
 // checkPreconfirming is checkReady for a load balancer that prefers the nodes that serve preconfirmations.
@@ -134,6 +136,9 @@ func (p *Process) startMonitor() error {
 	m.Producer, m.Broker, m.Gateway = &m.Observer.Producer, &m.Observer.Broker, &m.Observer.Gateway
 	p.Monitor = m
 	p.RunTask(func() { m.Observer.Run(p.Context) })
+	if p.ID.Role == wire.RoleGateway {
+		p.watchStarvation()
+	}
 	p.Registry.MustRegister(m.Observer)
 	prometheus.WrapRegistererWithPrefix("zanzibar_", p.Registry).MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -163,6 +168,16 @@ func (p *Process) startMonitor() error {
 		TLSConfig: adminport.NewServerConfig(p.CredentialFiles),
 		// Any local user can cause failed handshakes, which must not fill the log.
 		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+	})
+}
+
+func (p *Process) watchStarvation() {
+	detector := &p.Monitor.Observer.Starvation
+	p.RunTask(func() { detector.MeasureLag(p.Context) })
+	p.RunTask(func() {
+		detector.CompareWithPeers(p.Context, func(ctx context.Context) []starvation.Peer {
+			return statuspage.FetchPeerGateways(ctx, p.StatusEndpoints, p.ID)
+		})
 	})
 }
 

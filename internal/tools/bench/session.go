@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/node/starvation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
@@ -90,21 +92,36 @@ func (s *Session) FetchStatus(ctx context.Context, node uint8) (NodeStatus, erro
 
 // IsReady reports whether /readyz of a node succeeds. On a producer it does only once the producer votes.
 func (s *Session) IsReady(node uint8) bool {
-	return s.fetchStatusCode(strings.TrimSuffix(s.run.cluster.Nodes[node].MetricsURL, "/metrics")+"/readyz") == http.StatusOK
+	statusCode, _ := s.fetchPage(s.getReadinessURL(node))
+	return statusCode == http.StatusOK
+}
+
+// IsStarved reports whether /readyz of a gateway fails for lack of CPU time.
+func (s *Session) IsStarved(node uint8) bool {
+	_, reason := s.fetchPage(s.getReadinessURL(node))
+	return strings.HasPrefix(reason, starvation.ErrStarved.Error())
+}
+
+func (s *Session) getReadinessURL(node uint8) string {
+	return strings.TrimSuffix(s.run.cluster.Nodes[node].MetricsURL, "/metrics") + "/readyz"
 }
 
 // IsAnswering reports whether a node of any role serves its metrics.
 func (s *Session) IsAnswering(node uint8) bool {
-	return s.fetchStatusCode(s.run.cluster.Nodes[node].MetricsURL) != 0
+	statusCode, _ := s.fetchPage(s.run.cluster.Nodes[node].MetricsURL)
+	return statusCode != 0
 }
 
-// fetchStatusCode returns 0 if the request fails.
-func (s *Session) fetchStatusCode(url string) int {
+// fetchPage returns the status code, or 0 if the request fails, and the start of the body.
+func (s *Session) fetchPage(url string) (statusCode int, start string) {
+	const maxStartBytes = 256
 	client := *s.run.clients.httpClient
 	client.Timeout = probeTimeout
 	response, err := client.Get(url)
-	if err != nil || response.Body.Close() != nil {
-		return 0
+	if err != nil {
+		return 0, ""
 	}
-	return response.StatusCode
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxStartBytes))
+	return response.StatusCode, string(body)
 }

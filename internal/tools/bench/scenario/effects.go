@@ -44,6 +44,9 @@ var effects = map[string]effect{
 	"ready": {"the nodes are ready, and the producers among them vote", func(o *observation) bool {
 		return !slices.Contains(mapConcurrently(o.nodes, o.session.IsReady), false)
 	}},
+	"starved": {"the nodes fail their readiness check for lack of CPU time", func(o *observation) bool {
+		return !slices.Contains(mapConcurrently(o.nodes, o.session.IsStarved), false)
+	}},
 	"finality": {"the blocks that were sealed before the action are final", func(o *observation) bool {
 		_, finalHeight := o.session.GetHeights()
 		return finalHeight >= o.sealedHeight

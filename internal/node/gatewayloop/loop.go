@@ -191,12 +191,13 @@ func (f *Loop) step() monotime.Time {
 	if freshness := proofs.Evaluate(now); freshness.Final || !freshness.Provisional {
 		f.soloSince.Store(int64(now))
 	}
-	f.proofs.Publish(proofs)
+	readers := f.proofs.Replace(proofs)
 	f.nextSubmitAt.Store(int64(f.Machine.GetNextSubmitTime(now)))
 	f.reportNewerGeneration()
 	f.mutex.Unlock()
 	f.flusher.FlushOutbox(f.Outbox, now, f.Clock.Now())
 	f.isBusy.Store(f.flusher.IsBusy())
+	readers.Wake()
 
 	f.startCompletions(f.Machine.TakeCompletions())
 	f.ResubmittedCount.Store(f.Machine.GetResubmittedCount())

@@ -41,6 +41,8 @@ type exchange struct {
 	isUnauthorized bool
 	// isShed is set if the calls of PrioritySheddable are refused.
 	isShed bool
+	// delaysResponse is set by delayPolls.
+	delaysResponse bool
 }
 
 // acquireRequestBytes counts what the parsed message holds until its last call has finished, and readMessage has not counted.

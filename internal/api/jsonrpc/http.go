@@ -162,6 +162,7 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
 		return
 	}
+	exchange.delayResponse()
 	request.SetContentType("application/json")
 	if exchange.isUnauthorized {
 		setUnauthorizedStatus(request)

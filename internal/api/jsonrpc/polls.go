@@ -1,9 +1,12 @@
 package jsonrpc
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// maxPollDelay bounds the time for which a poll gives way to payments.
+	// maxPollDelay bounds each of the two waits in which a poll gives way to payments.
 	maxPollDelay = 500 * time.Millisecond
 	// minShedBacklog is the number of waiting polls that shows an overload. A pause of the process ends a wait too.
 	minShedBacklog = 64
@@ -42,15 +45,30 @@ func (s *session) delayPolls(exchange *exchange) {
 	}
 	s.releaseParseSlot()
 	s.prepareToBlock()
-	connections := s.server.httpConnections
-	if isHTTP {
-		// The waiting polls must not use up the share with which their client, such as a load balancer, sends payments.
-		connections.endRequest(s.httpConn)
+	hadTurn, refusal := s.waitAsPoll()
+	exchange.isShed = !hadTurn && s.server.polls.countWaiters() >= minShedBacklog
+	exchange.delaysResponse = hadTurn
+	exchange.callRefusal = cmp.Or(exchange.callRefusal, refusal)
+}
+
+// delayResponse makes a message that had a turn in delayPolls wait again, once its first call has an answer. A poll
+// does little before its barrier, so all that started during one probe would otherwise fill the run queues together.
+func (e *exchange) delayResponse() {
+	if e.delaysResponse {
+		// A refusal leaves the connection idle, and so open to eviction, while the response is written.
+		_, _ = e.session.waitAsPoll()
 	}
-	exchange.isShed = !s.server.polls.wait(maxPollDelay) && s.server.polls.countWaiters() >= minShedBacklog
-	if isHTTP && exchange.callRefusal == nil {
-		exchange.callRefusal = connections.startRequest(s.httpConn)
+}
+
+// waitAsPoll waits in Server.polls. Meanwhile an HTTP request does not use the share with which its client, such as
+// a load balancer, sends payments. refusal is set if that share is full afterwards.
+func (s *session) waitAsPoll() (hadTurn bool, refusal *Error) {
+	if s.conn != nil {
+		return s.server.polls.wait(maxPollDelay), nil
 	}
+	s.server.httpConnections.endRequest(s.httpConn)
+	hadTurn = s.server.polls.wait(maxPollDelay)
+	return hadTurn, s.server.httpConnections.startRequest(s.httpConn)
 }
 
 // hasLowPriority reports whether the parsed message has a poll and no payment.

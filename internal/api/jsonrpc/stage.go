@@ -38,6 +38,8 @@ func (s *session) runGroup(calls []*Call) {
 		pacer.releaseTurn()
 		if !call.runStage(StageGroup) {
 			pacer.startCall(call)
+		} else if index == 0 && s.conn != nil {
+			call.exchange.delayResponse()
 		}
 	}
 	pacer.endTurn()

@@ -65,6 +65,7 @@ func (c *cluster) listCalls() []listedCall {
 		newCall(access.RulePublic, "zanzibar_getGenesis"),
 		newCall(access.RulePublic, "zanzibar_getStatus"),
 		newCall(access.RulePublic, "zanzibar_getTransactionStatus", hash),
+		newCall(access.RulePublic, "zanzibar_getFinalityCertificate", number),
 		newCall(access.RulePublic, "zanzibar_getVoids", "0x0", "latest"),
 		newCall(access.RulePublic, "zanzibar_unsubscribe", "0x1"),
 

@@ -81,6 +81,7 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 		"zanzibar_getVoids":                       {access.RulePublic, a.getVoids},
 		"zanzibar_listPayments":                   {access.RuleAddress, a.listPayments},
 		"zanzibar_getRawBlock":                    {access.RuleOperator, a.getRawBlock},
+		"zanzibar_getFinalityCertificate":         {access.RulePublic, a.getFinalityCertificate},
 	} {
 		server.Handle(name, method.rule, withReadErrors(a.withStaleMark(method.handler)))
 	}

@@ -85,10 +85,8 @@ func assembleFinality(payments *tree, seal *chain.Entry, signatures []chain.Fina
 		TransactionHash: payments.getLeaf(index), BlockNumber: hexutil.Uint64(seal.Block),
 		TransactionIndex: hexutil.Uint64(index),
 		BlockHash:        seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),
-		Path: Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: payments.buildPath(index, seal.Count)},
-	}
-	for _, signature := range signatures {
-		finality.Signatures = append(finality.Signatures, ProducerSignature{Producer: hexutil.Uint64(signature.Producer), Signature: signature.Signature[:]})
+		Path:       Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: payments.buildPath(index, seal.Count)},
+		Signatures: convertSignatures(signatures),
 	}
 	return finality
 }

@@ -1,0 +1,54 @@
+# Exporting the chain to PostgreSQL and to webhooks
+
+The only way to get all balances at a month's end was one statement for each address: 20 hours for 2 million wallets. Merchants without a WebSocket reader had no feed at all.
+
+## What to read, and how to trust it
+
+| Option | Verdict |
+| --- | --- |
+| The `sequence` stream | Not built. It has no effects, so no amounts of captures or expiries, and nothing in it is signed. |
+| An audit's replay | Not built. It needs the ledger in memory, a snapshot of it for restarts, and a signature recovery for each payment. Producers do not lie, so that buys nothing against a gateway. |
+| Raw blocks, with the seal's signature | Chosen. The seal's hash covers every entry of the block, with senders and effects. The block hash alone does not: a test swaps a sender under an unchanged header. |
+
+A signed block may still be an abandoned solo block. The first idea was a finality proof of one of its payments, but an empty block has none, so an idle chain would never close its month.
+A later seal is no evidence either, because a leader that repeats heights waits for no commit. Hence `zanzibar_getFinalityCertificate`, asked once for each run of blocks.
+
+Two certified blocks conflict only after a recovery, and the greater generation wins. That tells a replaced chain from a gateway that is still on the old one.
+
+## Balances
+
+A table of current balances takes two random updates for each payment, and has no past. It was rejected without being built. All tables are append-only instead, and `get_balances` adds the rows since a snapshot.
+Snapshots are spaced by rows and not by dates: that serves every time zone, and bounds both their share of the storage and the query. PostgreSQL computes them on a second connection.
+
+A rewind moves rows to `replaced_*` and needs the operator's flag, because the database may be the only record of the lost payments. The flag names the block, so one that stays in a service file accepts no later loss.
+Webhooks delete nothing, so they rewind by themselves. Their ID is the payment's intent: an ID by position would credit a payment twice that executes again after a recovery.
+
+## Measurements
+
+Two cores of a Xeon, shared by the exporter, PostgreSQL 18.6 with its default settings and a devnet of 3 producers, 3 brokers and 1 gateway. All on loopback and one virtual disk, whose fsync was not timed, while other cores were busy.
+The chain had 1,498,969 uniform payments among 2 million wallets, in blocks of 20,000. Each run is a catch-up into a new database with `--to-block`.
+
+| Run of blocks | Seconds | Payments/s | CPU µs per payment: exporter, PostgreSQL, nodes |
+| --- | --- | --- | --- |
+| 32 MiB | 12.7, 11.9, 11.3 | 118,000 to 133,000 | 5.0 to 5.2, 4.5 to 5.1, 3.1 to 3.5 |
+| 8 MiB, chosen | 11.6 | 129,000 | 5.1, 4.7, 3.2 |
+
+With 32 MiB, an exporter that was killed every 2 to 4 s never committed. With 8 MiB it advanced between any two of five such kills, and ended with the same balances.
+62,083 of those were compared with `eth_getBalance`, and none differed. A payment takes 306 bytes with its indexes. One backend does all writes, which should bound the rate near 200,000/s.
+
+| `get_balances` for 2 million wallets and 1.5 million payments, one run each | `work_mem` 4 MB | 256 MB |
+| --- | --- | --- |
+| PostgreSQL's parallel plan | 24.1 s | 16.3 s |
+| Serial, chosen | 11.8 s | 14.8 s |
+
+The guess that `work_mem` was the limit was wrong. The planner expects 40,000 groups, and so aggregates twice. More cores were not tried.
+
+`BenchmarkOpeningBalances` with 100 million wallets verified and loaded them in 148 s, with a peak of 7.4 GiB in the process. Its query was stopped after a minute, because its temporary files would have left too little disk. So `get_balances` is not timed at that size.
+
+## What is left
+
+- No run has followed a live chain at 100,000 payments/s, with blocks of that size, or while a large snapshot was written. The webhooks' rate is not measured.
+- An export starts at the genesis. A chain that is already pruned, without an object storage, cannot be exported.
+- Neither command has metrics. Each endpoint syncs its file once or twice for each block, and one that is stuck keeps its run of blocks in memory.
+- An exporter that is paused amid a `COPY` keeps its lock. The server ends only sessions that are idle or disconnected.
+- A gateway can delay an export: with an endless response, for two minutes and without a bound on memory, or with a key change that was approved and never recorded.

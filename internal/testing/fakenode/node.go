@@ -3,6 +3,7 @@ package fakenode
 
 import (
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
@@ -37,6 +38,7 @@ type Node struct {
 	BlockReadCount atomic.Int64
 	network        *chainfixture.Network
 	shown          atomic.Pointer[Chain]
+	interceptor    atomic.Pointer[func(http.ResponseWriter)]
 }
 
 // Start returns a Node that serves shown until the test ends.
@@ -46,7 +48,13 @@ func Start(t testing.TB, network *chainfixture.Network, shown Chain) *Node {
 	methods := rpc.NewServer()
 	require.NoError(t, methods.RegisterName("eth", service{node}))
 	require.NoError(t, methods.RegisterName("zanzibar", service{node}))
-	server := httptest.NewServer(methods)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if respond := node.interceptor.Load(); respond != nil {
+			(*respond)(writer)
+			return
+		}
+		methods.ServeHTTP(writer, request)
+	}))
 	t.Cleanup(server.Close)
 	node.URL = server.URL
 	return node
@@ -57,6 +65,9 @@ func (n *Node) Publish(shown Chain) {
 	shown.Blocks = slices.Clone(shown.Blocks)
 	n.shown.Store(&shown)
 }
+
+// Intercept makes respond answer all later requests.
+func (n *Node) Intercept(respond func(http.ResponseWriter)) { n.interceptor.Store(&respond) }
 
 // OpenSource returns a Source that asks nodes in that order.
 func OpenSource(t testing.TB, cacheBytes int, nodes ...*Node) *finalchain.Source {

@@ -120,7 +120,7 @@ func (s *Source) newClient(firstIndex int) (*client.Client, error) {
 	urls := s.options.URLs
 	warnings := rate.Sometimes{First: len(urls), Interval: warningInterval}
 	return client.New(slices.Concat(urls[firstIndex:], urls[:firstIndex]), client.Options{
-		Token: s.options.Token,
+		Token: s.options.Token, HTTPClient: newHTTPClient(),
 		OnFailover: func(url string, reason error) {
 			warnings.Do(func() { s.options.Logger.Warn("a node has failed", "url", url, "reason", reason) })
 		},
@@ -305,7 +305,7 @@ func fetchHeight(ctx context.Context, nodes *client.Client) (uint64, error) {
 func callNode(ctx context.Context, nodes *client.Client, result any, method string, params ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	err := nodes.Call(ctx, result, method, params...)
+	err := nodes.Call(withResponseLimit(ctx, method), result, method, params...)
 	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.Code == client.CodeExpired {
 		return fmt.Errorf("%w: %w", ErrPruned, err)
 	}

@@ -2,7 +2,10 @@ package finalchain_test
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -168,4 +171,20 @@ func TestKeyChanges(t *testing.T) {
 
 	// Without a stored list, it asks the nodes.
 	requireBlocks(t, fakenode.OpenSource(t, 0, honest), branch.Blocks[12:])
+}
+
+func TestEndlessResponseIsCutOff(t *testing.T) {
+	t.Parallel()
+	const maxSentBytes = 64 << 20
+	network := chainfixture.NewNetwork(1)
+	blocks := addBlocks(network.NewBranch(), 2, 1).Blocks
+	endless := fakenode.Start(t, network, fakenode.Chain{Blocks: blocks})
+	var wasReadWhole atomic.Bool
+	endless.Intercept(func(writer http.ResponseWriter) {
+		_, err := writer.Write([]byte(`{"jsonrpc":"2.0","id":1,"result":"` + strings.Repeat("0", maxSentBytes)))
+		wasReadWhole.CompareAndSwap(false, err == nil)
+	})
+	honest := fakenode.Start(t, network, fakenode.Chain{Blocks: blocks})
+	requireBlocks(t, fakenode.OpenSource(t, 0, endless, honest), blocks)
+	require.False(t, wasReadWhole.Load())
 }

@@ -84,7 +84,7 @@ func fetchBlocks(ctx context.Context, nodes *client.Client, firstBlock, lastBloc
 // fetchBlock checks the number and the links between the entries, and decodes no batch.
 func fetchBlock(ctx context.Context, nodes *client.Client, number uint64) (*chain.Block, error) {
 	var encoded *hexutil.Bytes
-	if err := callNode(ctx, nodes, &encoded, "zanzibar_getRawBlock", hexutil.Uint64(number)); err != nil {
+	if err := callNode(ctx, nodes, &encoded, rawBlockMethod, hexutil.Uint64(number)); err != nil {
 		return nil, fmt.Errorf("block %d: %w", number, err)
 	}
 	if encoded == nil {

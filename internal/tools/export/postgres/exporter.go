@@ -26,20 +26,18 @@ import (
 )
 
 const (
-	// lockKey is "zanzibar" in ASCII.
-	lockKey          int64 = 0x7a616e7a69626172
-	lockPollInterval       = 250 * time.Millisecond
-	reconnectDelay         = time.Second
-	connectTimeout         = 10 * time.Second
+	reconnectDelay = time.Second
+	connectTimeout = 10 * time.Second
 	// storeTimeout bounds the transaction of one run of blocks.
 	storeTimeout     = 5 * time.Minute
 	progressInterval = 10 * time.Second
 
 	// connectionSettings make the server end the session of a client that is gone, and so release its locks.
 	connectionSettings = `SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4;
-		SET client_connection_check_interval = '1s'; SET statement_timeout = 0`
-	// followerSettings do the same for an exporter that is paused between two statements.
-	followerSettings = `SET idle_session_timeout = '5min'; SET idle_in_transaction_session_timeout = '1min'`
+		SET client_connection_check_interval = '1s'; SET statement_timeout = 0;
+		SET idle_in_transaction_session_timeout = '1min'`
+	// followerSettings do the same for an exporter that is paused between two transactions.
+	followerSettings = `SET idle_session_timeout = '5min'`
 )
 
 // transientClasses are the SQLSTATE classes that can end without a change to the exporter: connection, transaction
@@ -80,7 +78,7 @@ type exporter struct {
 	layout layout
 }
 
-// layout holds the sizes that tests reduce.
+// layout holds the sizes and durations that tests reduce.
 type layout struct {
 	// partitionBlockCount is part of the schema version.
 	partitionBlockCount uint64
@@ -88,11 +86,14 @@ type layout struct {
 	minSnapshotDistance int64
 	// snapshotInterval is the time between two checks whether a snapshot is due.
 	snapshotInterval time.Duration
+	// stallTimeout is how long the holder of the lock may leave its transaction waiting for data.
+	stallTimeout time.Duration
 }
 
 // defaultLayout keeps a partition below PostgreSQL's 32 TB at 500,000 payments/s.
 var defaultLayout = layout{
 	partitionBlockCount: 200_000, minSnapshotDistance: 10_000_000, snapshotInterval: 10 * time.Minute,
+	stallTimeout: time.Minute,
 }
 
 // Run follows the chain until ctx ends, and waits out failures of the database and of nodes.
@@ -162,26 +163,6 @@ func (e *exporter) runSession(ctx context.Context) error {
 		}
 		position, err = e.rewindToCommonBlock(ctx, connection, replaced)
 		if err != nil {
-			return err
-		}
-	}
-}
-
-func (e *exporter) waitForLock(ctx context.Context, connection *pgx.Conn) error {
-	for attemptCount := 0; ; attemptCount++ {
-		var hasLock bool
-		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock($1)", lockKey).Scan(&hasLock)
-		if err != nil || hasLock {
-			return err
-		}
-		// The exporter of another chain fails now, and not when the first one ends.
-		if _, err := e.loadPosition(ctx, connection); err != nil {
-			return err
-		}
-		if attemptCount == 0 {
-			e.Logger.Info("standing by: another exporter holds this database")
-		}
-		if err := ctxtime.Sleep(ctx, lockPollInterval); err != nil {
 			return err
 		}
 	}

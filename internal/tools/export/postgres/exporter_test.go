@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/big"
 	"math/rand/v2"
 	"testing"
@@ -27,7 +28,9 @@ const (
 	testPollInterval = 20 * time.Millisecond
 )
 
-var testLayout = layout{partitionBlockCount: 7, minSnapshotDistance: 1, snapshotInterval: testPollInterval}
+var testLayout = layout{
+	partitionBlockCount: 7, minSnapshotDistance: 1, snapshotInterval: testPollInterval, stallTimeout: time.Second,
+}
 
 // fixture is a chain of 20 blocks, its node and an empty database.
 type fixture struct {
@@ -53,6 +56,7 @@ func TestExport(t *testing.T) {
 		"replaced chain":          (*fixture).testReplacedChain,
 		"outdated position":       (*fixture).testOutdatedPosition,
 		"failed transaction":      (*fixture).testFailedTransaction,
+		"paused exporter":         (*fixture).testPausedExporter,
 		"long query":              (*fixture).testLongQuery,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -308,4 +312,24 @@ func (f *fixture) testLongQuery() {
 	require.NoError(f, f.exportUntil(f.newOptions(), 5))
 	f.execute("BEGIN; SELECT zanzibar.get_balances(5), zanzibar.get_open_holds(5)")
 	require.NoError(f, f.exportUntil(f.newOptions(), 20))
+}
+
+// testPausedExporter holds the lock and the position amid a COPY, where no timeout of the server applies.
+func (f *fixture) testPausedExporter() {
+	require.NoError(f, f.exportUntil(f.newOptions(), 5))
+	paused := pgtest.Connect(f, f.url)
+	_, err := paused.Exec(f.Context(), "SELECT pg_advisory_lock($1)", lockKey)
+	require.NoError(f, err)
+	_, err = paused.Exec(f.Context(), "BEGIN; UPDATE zanzibar.export_state SET block_hash = ''")
+	require.NoError(f, err)
+	rows, resume := io.Pipe()
+	copyResult := make(chan error, 1)
+	go func() {
+		_, err := paused.PgConn().CopyFrom(f.Context(), rows, "COPY zanzibar.payments FROM STDIN")
+		copyResult <- err
+	}()
+	require.NoError(f, f.exportUntil(f.newOptions(), 20))
+	require.NoError(f, resume.Close())
+	require.Error(f, <-copyResult)
+	f.requireLedgerBalances()
 }

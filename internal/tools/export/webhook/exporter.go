@@ -12,13 +12,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/tools/export/finalchain"
 )
@@ -35,8 +33,9 @@ type Options struct {
 	Logger         *slog.Logger
 }
 
-// Run delivers until ctx ends. An endpoint that cannot continue without a gap stops alone. Run returns the errors of
-// those, as soon as no endpoint is left.
+// Run delivers until ctx ends. An endpoint that cannot continue without a gap stops alone, and Run returns the errors
+// of those as soon as no endpoint is left. Any other failure, such as a refused token, ends Run at once: a dead endpoint
+// would otherwise keep a process running that delivers nothing.
 func Run(ctx context.Context, options Options) error {
 	if err := diskio.CreateDirectory(options.StateDirectory); err != nil {
 		return err
@@ -58,19 +57,28 @@ func Run(ctx context.Context, options Options) error {
 		}
 		followers = append(followers, next)
 	}
-	failures := make([]error, len(followers))
-	var group sync.WaitGroup
+	return runFollowers(ctx, followers)
+}
+
+func runFollowers(ctx context.Context, followers []*follower) error {
+	gaps := make([]error, len(followers))
+	group, ctx := errgroup.WithContext(ctx)
 	for index, next := range followers {
-		group.Go(func() {
+		group.Go(func() error {
 			defer next.client.CloseIdleConnections()
-			if err := next.followChain(ctx); ctx.Err() == nil {
-				next.logger.Error("the endpoint has stopped", "reason", err)
-				failures[index] = fmt.Errorf("endpoint %s: %w", next.endpoint.name, err)
+			err := fmt.Errorf("endpoint %s: %w", next.endpoint.name, next.followChain(ctx))
+			switch {
+			case ctx.Err() != nil:
+				return nil
+			case !errors.Is(err, finalchain.ErrPruned) && !errors.As(err, new(*finalchain.ReplacedError)):
+				return err
 			}
+			next.logger.Error("the endpoint has stopped", "reason", err)
+			gaps[index] = err
+			return nil
 		})
 	}
-	group.Wait()
-	return errors.Join(failures...)
+	return errors.Join(group.Wait(), errors.Join(gaps...))
 }
 
 type follower struct {
@@ -135,45 +143,64 @@ func (f *follower) storeFirstPosition(ctx context.Context) (err error) {
 	return f.saveState(ctx)
 }
 
-func (f *follower) deliverNextBlocks(ctx context.Context) error {
+// blockMessages is what an endpoint gets of one block. It refers to no memory of the block, so an endpoint that is stuck
+// holds only its own messages.
+type blockMessages struct {
+	position finalchain.Position
+	messages []message
+}
+
+func (f *follower) readNextMessages(ctx context.Context) ([]blockMessages, error) {
 	blocks, err := f.source.ReadBlocks(ctx, f.state.getPosition())
+	if err != nil {
+		return nil, err
+	}
+	selected := make([]blockMessages, len(blocks))
+	var buffer effects.Effects
+	for blockIndex, block := range blocks {
+		next, seal := &selected[blockIndex], block.SealEntry()
+		next.position = finalchain.GetPosition(seal)
+		for index, payment := range block.Payments() {
+			if executed := payment.GetEffects(&buffer); f.endpoint.selectsPayment(executed) {
+				next.messages = append(next.messages, f.endpoint.buildPaymentMessage(seal, index, payment, executed))
+			}
+		}
+	}
+	return selected, nil
+}
+
+func (f *follower) deliverNextBlocks(ctx context.Context) error {
+	blocks, err := f.readNextMessages(ctx)
 	if err != nil {
 		return err
 	}
 	for _, block := range blocks {
-		position := finalchain.GetPosition(block.SealEntry())
 		started := f.state.InProgress
-		if started != nil && started.Number == position.Number && started.Hash != position.Hash {
-			return &finalchain.ReplacedError{Lost: *started, MaxCommonBlock: position.Number}
+		if started != nil && started.Number == block.position.Number && started.Hash != block.position.Hash {
+			return &finalchain.ReplacedError{Lost: *started, MaxCommonBlock: started.Number}
 		}
 		if err := f.deliverBlock(ctx, block); err != nil {
 			return err
 		}
-		f.state.addPosition(position)
+		f.state.addPosition(block.position)
 	}
 	return f.saveState(ctx)
 }
 
 // deliverBlock stores the state before its first message, so that a crash cannot hide the block's replacement.
-func (f *follower) deliverBlock(ctx context.Context, block *chain.Block) error {
+func (f *follower) deliverBlock(ctx context.Context, block blockMessages) error {
+	if len(block.messages) > 0 && f.state.InProgress == nil {
+		f.state.InProgress = new(block.position)
+		if err := f.saveState(ctx); err != nil {
+			return err
+		}
+	}
 	var requests errgroup.Group
 	requests.SetLimit(f.endpoint.concurrency)
-	var buffer effects.Effects
-	for index, payment := range block.Payments() {
-		executed := payment.GetEffects(&buffer)
-		if !f.endpoint.selectsPayment(executed) {
-			continue
-		}
+	for _, next := range block.messages {
 		if ctx.Err() != nil {
 			return errors.Join(context.Cause(ctx), requests.Wait())
 		}
-		if f.state.InProgress == nil {
-			f.state.InProgress = new(finalchain.GetPosition(block.SealEntry()))
-			if err := f.saveState(ctx); err != nil {
-				return err
-			}
-		}
-		next := f.endpoint.buildPaymentMessage(block.SealEntry(), index, payment, executed)
 		requests.Go(func() error { return f.deliverMessage(ctx, next) })
 	}
 	return requests.Wait()

@@ -9,18 +9,21 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/testing/fakenode"
@@ -370,4 +373,63 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 		require.NotContains(t, err.Error(), "hidden")
 	}
+}
+
+func TestRefusedTokenEndsTheExportBesideADeadEndpoint(t *testing.T) {
+	f := newFixture(t)
+	dead := f.addEndpoint("dead", 0, allFromStart)
+	live := f.addEndpoint("live", http.StatusOK, allFromStart)
+	f.addBlocks(1, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	options, result := f.newOptions(), make(chan error, 1)
+	go func() { result <- Run(ctx, options) }()
+	require.Eventually(t, func() bool {
+		return len(dead.listRequests()) > 0 && len(live.listRequests()) > 0
+	}, testTimeout, testPollInterval)
+	f.node.Intercept(func(writer http.ResponseWriter) { writer.WriteHeader(http.StatusUnauthorized) })
+	require.ErrorIs(t, <-result, client.ErrUnauthorized)
+	require.NoError(t, ctx.Err())
+}
+
+func TestStuckEndpointKeepsNoBlockInMemory(t *testing.T) {
+	f := newFixture(t)
+	dead := f.addEndpoint("dead", 0, allFromStart)
+	f.addBlocks(3, 1)
+	options := f.newOptions()
+	blocks, err := options.Source.ReadBlocks(t.Context(), finalchain.GetPosition(f.branch.Blocks[0].SealEntry()))
+	require.NoError(t, err)
+	firstBlock := weak.Make(blocks[0])
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, options) }()
+	require.Eventually(t, func() bool { return len(dead.listRequests()) > 0 }, testTimeout, testPollInterval)
+
+	// A failed read empties the cache.
+	_, err = options.Source.ReadBlocks(t.Context(), finalchain.Position{Number: 1})
+	require.ErrorAs(t, err, new(*finalchain.ReplacedError))
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return firstBlock.Value() == nil
+	}, testTimeout, testPollInterval)
+	cancel()
+	require.NoError(t, <-result)
+}
+
+func TestManyDeadEndpointsDelayNoLiveOne(t *testing.T) {
+	const endpointCount, blockCount = 100, 5
+	f := newFixture(t)
+	var live []*receiver
+	for index := range endpointCount / 2 {
+		f.addEndpoint(fmt.Sprint("dead", index), int64(index%2*http.StatusInternalServerError), allFromStart)
+		live = append(live, f.addEndpoint(fmt.Sprint("live", index), http.StatusOK, allFromStart))
+	}
+	stop := f.startExporter()
+	for number := 1; number <= blockCount; number++ {
+		f.addBlocks(1, int64(number))
+		for _, r := range live {
+			require.Eventually(t, func() bool { return len(r.listRequests()) == number }, testTimeout, time.Millisecond)
+		}
+	}
+	require.NoError(t, stop())
 }

@@ -40,6 +40,9 @@ const (
 	walletCount = 12
 )
 
+// shortHoldLifetime outlasts a slow submission, and ends during the faults that follow it.
+const shortHoldLifetime = 10 * time.Second
+
 var getAddress = allocation.DeriveDevnetAddress
 
 type cluster struct {
@@ -126,6 +129,14 @@ func (c *cluster) waitForExport(block uint64) *pgx.Conn {
 	return connection
 }
 
+func (c *cluster) waitForHoldExpiry() {
+	connection := pgtest.Connect(c.t, c.databaseURL)
+	waitUntil(c.t, "the database has the expiry of a hold", func() bool {
+		const query = "SELECT count(*) FROM zanzibar.hold_events WHERE event = 'HoldExpired'"
+		return pgtest.QueryColumn[int](c.t, connection, query)[0] > 0
+	})
+}
+
 // checkTokens runs the exporter as on a machine without the cluster's directory.
 func (c *cluster) checkTokens() {
 	flags := []string{
@@ -168,7 +179,7 @@ func (c *cluster) payEveryType() {
 			ExpiresAt: time.Now().Add(lifetime),
 		})
 	}
-	c.pay(customer, false, authorize(1, c.asset, time.Hour), authorize(2, client.NativeAsset, 3*time.Second),
+	c.pay(customer, false, authorize(1, c.asset, time.Hour), authorize(2, client.NativeAsset, shortHoldLifetime),
 		authorize(3, c.asset, time.Hour), authorize(4, client.NativeAsset, time.Hour))
 	c.pay(merchant, false, client.NewCaptureCall(getAddress(customer), common.Hash{3}, big.NewInt(120)),
 		client.NewReleaseCall(getAddress(customer), common.Hash{4}))
@@ -182,15 +193,17 @@ func (c *cluster) startLoad() (stop func() []*client.Receipt) {
 	var senders errgroup.Group
 	receipts := make([][]*client.Receipt, walletCount)
 	for sender := uint64(firstLoadWallet); sender < walletCount; sender++ {
-		ctx, random := newContext(c.t), rand.New(rand.NewPCG(sender, 0))
-		wallet, err := c.chain.NewWallet(ctx, allocation.DeriveDevnetKey(sender), client.WalletOptions{})
+		random := rand.New(rand.NewPCG(sender, 0))
+		wallet, err := c.chain.NewWallet(newContext(c.t), allocation.DeriveDevnetKey(sender), client.WalletOptions{})
 		require.NoError(c.t, err)
 		senders.Go(func() error {
 			defer wallet.Close()
 			for ; loadContext.Err() == nil; time.Sleep(pollInterval) {
+				ctx, cancel := context.WithTimeout(c.t.Context(), stepTimeout)
 				receipt, err := wallet.Pay(ctx, client.Transfer{
 					To: getAddress(merchant + random.Uint64N(2*walletCount)), Value: big.NewInt(random.Int64()),
 				})
+				cancel()
 				if err != nil {
 					return err
 				}
@@ -232,6 +245,7 @@ func (c *cluster) checkKills() (exporter, webhooks *process) {
 		webhooks = c.startWebhookExporter()
 	}
 	c.Fault("start", "gateway-0")
+	c.waitForHoldExpiry()
 	receipts := stopLoad()
 	block := c.getHeight() + 2
 	connection := c.waitForExport(block)

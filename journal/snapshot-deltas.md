@@ -74,6 +74,17 @@ The first version of its restart replayed only the net change of several blocks.
 Process tests use ledgers that are too small for a delta. With `defaultMinDeltaCost` set to 700 and `minStoredAccountCount` to 1, both durability tests, the payment types and five tests of backups and recovery passed.
 In them, 73 starts applied deltas, 15 of them on gateways, and no delta failed to apply. The data directories of the releases were not run with deltas.
 
+## An independent test
+
+A model that did not write the deltas or the parallel load of a snapshot read both, and found no wrong state.
+
+- `TestDeltasOfEveryNodeRebuildTheFinalState` takes deltas from the producers and gateways of the simulator, under faults and with every payment type, and from a real replay. Each is applied to a random block of its span.
+  `-delta-seeds 300` passed. Without the log of deletions, all six default seeds fail.
+- In a build with a delta every 500 payments, each start that applied deltas also replayed their blocks, and compared all accounts and records. It ran the payment types, the data of all releases, both durability tests with the object storage,
+  and the tests of backups, the retention, key changes, recoveries and mixed faults. All 97 comparisons matched.
+
+It found one stall that the benchmark cannot show, because its snapshot never ends: the release after a snapshot recycled all 700,000 chunks of the journal in one call of the sealer. That is now bounded.
+
 ## What remains
 
 - Time a whole node of 100 million wallets from a cold disk, and the p99 at a client. The benchmark has no entry store, index or network.

@@ -92,7 +92,7 @@ func (c *ConfigChange) String() string {
 	case SettingMinimumBalance:
 		subject, value = "the minimum balance", new(uint256.Int).SetBytes(c.Value).Dec()
 	case SettingLeaderPriority:
-		subject, value = "the list of leader priorities", fmt.Sprint([]byte(c.Value))
+		subject, value = "the list of leader priorities", fmt.Sprintf("%d", []byte(c.Value))
 	case SettingProducerKey:
 		subject = fmt.Sprintf("the signing key of producer-%d", c.Index)
 	case SettingBrokerKey:

@@ -2,7 +2,7 @@
 //
 //  1. A producer that hears no live leader until its takeover time proposes its next epoch, if the pre-vote passes.
 //  2. A voter promises the highest proposal, unless a live leader or another candidate stands in its way.
-//  3. With the promises of a quorum the candidate promises the epoch itself, and opens it once that is on disk.
+//  3. With the promises of a quorum the candidate promises the epoch itself, and opens it once all are on disk.
 //
 // In a handover the leader chooses the successor's epoch and promises it, and the others follow without a timeout.
 // Timeouts decide only who tries. Safety rests on the acceptor and on CollectPromises.
@@ -166,12 +166,13 @@ func (e *Election) passesPreVote(now monotime.Time) bool {
 }
 
 // HasLockedOutFollower reports whether a voter follows this leader, but has promised a greater epoch that has not
-// begun. It accepts nothing until the leader hands over. Of three members, such a promise has completed a quorum.
+// begun. It accepts nothing until the leader hands over, which one with the greatest priority would never do.
+// Of three members, a leader without the other follower is about to step down anyway.
 func (e *Election) HasLockedOutFollower(now monotime.Time) bool {
-	return e.members.ToleratesSeveralFailures() && e.peers.HasAny(func(p *tracker.Peer) bool {
-		isFollowing := e.peers.IsResponsiveVoter(now, p) && p.Status.Leader == e.self
-		return isFollowing && p.Status.Promised > e.acceptor.Promised()
-	})
+	isFollowing := func(p *tracker.Peer) bool { return e.peers.IsResponsiveVoter(now, p) && p.Status.Leader == e.self }
+	isLockedOut := func(p *tracker.Peer) bool { return isFollowing(p) && p.Status.Promised > e.acceptor.Promised() }
+	isAccepting := func(p *tracker.Peer) bool { return isFollowing(p) && !isLockedOut(p) }
+	return e.peers.HasAny(isLockedOut) && (e.members.ToleratesSeveralFailures() || e.peers.HasQuorum(isAccepting))
 }
 
 // isProposalObsolete reports whether a voter in reach is past the proposal, or no quorum in reach can grant it.
@@ -260,10 +261,11 @@ type Promises struct {
 // It leaves out a peer unless canOpenOn accepts the greater of that peer's tip and this producer's.
 func (e *Election) CollectPromises(now monotime.Time, canOpenOn func(best chain.Position) bool) (Promises, bool) {
 	epoch := e.proposal.Epoch
-	if epoch == 0 || !e.peers.HasQuorum(e.hasGrantedProposal) {
+	if epoch == 0 || !e.peers.HasQuorum(e.hasGrantedProposal) && !e.isAboutToOpen(now) {
 		return Promises{}, false
 	}
-	// A candidate promises last, so that a proposal without support does not lock it out of a running epoch.
+	// A candidate promises last, so that a proposal without support does not lock it out of a running epoch. It does
+	// not wait for the voters' disks, so its write overlaps theirs.
 	e.LeaveEpochsBelow(now, epoch)
 	if e.acceptor.Durable().Promised < epoch {
 		return Promises{}, false

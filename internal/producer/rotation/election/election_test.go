@@ -86,6 +86,27 @@ func TestCandidatePromisesItsEpochOnlyAfterAQuorumAndOpensOnlyAfterItsWrite(t *t
 	require.Equal(t, RoleFollower, e.Role())
 }
 
+func TestCandidateWritesItsPromiseWhileTheVotersWriteTheirs(t *testing.T) {
+	e := newTestElection(3)
+	e.Propose(e.Now, 0)
+	epoch := e.Proposal().Epoch
+	e.Answer(1, func(status *wire.PeerStatus) { status.Promised = epoch })
+	_, hasQuorum := e.collectPromises(9)
+	require.False(t, hasQuorum, "the voter's promise is not on disk")
+	require.Equal(t, epoch, e.acceptor.Durable().Promised)
+}
+
+func TestLeaderOfThreeFindsALockedOutFollower(t *testing.T) {
+	e := newTestElection(3)
+	e.Answer(1, func(status *wire.PeerStatus) {
+		status.Promised = 4
+		status.Leader = 0
+	})
+	require.False(t, e.HasLockedOutFollower(e.Now))
+	e.Answer(2, func(status *wire.PeerStatus) { status.Leader = 0 })
+	require.True(t, e.HasLockedOutFollower(e.Now))
+}
+
 func TestPromiseWhoseTipIsNotHeldDoesNotCount(t *testing.T) {
 	e := newTestElection(3)
 	e.Propose(e.Now, 0)

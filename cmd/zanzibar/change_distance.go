@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxRoundTripUsage   = "greatest round trip between two nodes, as a `duration` such as 150ms; needed above 100ms"
+	maxRoundTripUsage   = "greatest round trip between two nodes, as a `duration` such as 150ms; for sites over 80ms apart"
 	leaderPriorityUsage = "`list` of one priority for each producer, such as 1,1,0; those with the greatest take the turns"
 )
 

@@ -76,8 +76,8 @@ func (r *Relay) relayAck(ack *wire.AppendAck) {
 	}
 }
 
-// maxHeldAckCount bounds the acks that wait for a majority. The oldest are dropped.
-const maxHeldAckCount = 2 * chain.MaxBrokerCount
+// maxHeldAckCount bounds the acks that wait for a majority. Two near brokers send about that many in 250 ms.
+const maxHeldAckCount = 128
 
 // ackFilter passes on the acks for one producer only when they complete a majority, and drops those that come
 // after it. The leader then wakes once per batch and verifies only the signatures that its certificate needs.
@@ -100,11 +100,7 @@ func (f *ackFilter) add(ack *wire.AppendAck, quorum int) []*wire.AppendAck {
 	if f.newest[broker] = position; !position.Outranks(f.released) {
 		return nil
 	}
-	// An ack covers the earlier ones of its block.
-	f.held = slices.DeleteFunc(f.held, func(other *wire.AppendAck) bool {
-		return other.Ack.Broker == broker && other.Ack.Prefix.Position.Block == position.Block
-	})
-	f.held = append(f.held[max(0, len(f.held)+1-maxHeldAckCount):], ack)
+	f.hold(ack)
 
 	aheadCount, lowest := 0, position
 	for _, newest := range f.newest {
@@ -120,4 +116,19 @@ func (f *ackFilter) add(ack *wire.AppendAck, quorum int) []*wire.AppendAck {
 	acks := f.held
 	f.held, f.released = nil, lowest
 	return acks
+}
+
+// hold adds ack to those that wait. It covers its broker's earlier ones of that block, but cannot replace them: a
+// certificate uses only acks of committed entries, and a near broker is a round trip ahead of a distant quorum.
+func (f *ackFilter) hold(ack *wire.AppendAck) {
+	if len(f.held) == maxHeldAckCount {
+		dropped := 0
+		for index, other := range f.held {
+			if other.Ack.Broker == ack.Ack.Broker && other.Ack.Prefix.Position.Block == ack.Ack.Prefix.Position.Block {
+				dropped = index
+			}
+		}
+		f.held = slices.Delete(f.held, dropped, dropped+1)
+	}
+	f.held = append(f.held, ack)
 }

@@ -8,6 +8,8 @@ import { InvalidProofError, NoProofError, parseGenesis, type ProvenPayment, prov
 import { checkVectors, type VectorFile } from "./vectors.js";
 
 const file: VectorFile = JSON.parse(readFileSync(new URL("../../../docs/formats/proof-vectors.json", import.meta.url), "utf8"));
+const fiveProducerPath = new URL("../../../docs/formats/proof-vectors-five.json", import.meta.url);
+const fiveProducerFile: VectorFile = JSON.parse(readFileSync(fiveProducerPath, "utf8"));
 const genesis = parseGenesis(JSON.stringify(file.genesis));
 const [firstVector, secondVector] = file.valid;
 assert.ok(firstVector && secondVector);
@@ -38,8 +40,6 @@ test("the published vectors get their verdicts", async () => {
 });
 
 test("the published vectors of five producers get their verdicts", async () => {
-  const path = new URL("../../../docs/formats/proof-vectors-five.json", import.meta.url);
-  const fiveProducerFile: VectorFile = JSON.parse(readFileSync(path, "utf8"));
   assert.ok((await checkVectors(fiveProducerFile)) > 15);
   const producerKeys = (fiveProducerFile.genesis.producerKeys as string[]).slice(1);
   assert.throws(() => parseGenesis({ ...fiveProducerFile.genesis, producerKeys }), /expected 3 or 5/);
@@ -62,6 +62,13 @@ test("changing any field of a proof's configuration changes fails", () => {
   for (const configChanges of generateMutations(proof.configChanges)) {
     assert.throws(() => verifyProof(parseGenesis(file.genesis), { ...proof, configChanges }, proof.transactionHash), InvalidProofError, JSON.stringify(configChanges));
   }
+});
+
+test("the genesis hash covers the round trip and the leader priorities as in Go", () => {
+  assert.equal(parseGenesis({ ...fiveProducerFile.genesis, maxRoundTripMilliseconds: 150 }).hash,
+    "0x18ea7fe3a5defa9ff9b664f2a37545e35efbcbb0040c07d82694a8dcda9cd3d7");
+  assert.equal(parseGenesis({ ...fiveProducerFile.genesis, leaderPriorities: [200, 1, 0, 0, 0] }).hash,
+    "0x77479a27d0b17c7283023167d94bba1dc82d80c5dd7980ffd5acefadfbb71154");
 });
 
 test("changing any field of the genesis is refused, or invalidates the proofs", () => {

@@ -84,6 +84,8 @@ type GatewayReport struct {
 	Leader             string                `json:"leader,omitempty"`
 	LeaderProgressAge  float64               `json:"leaderProgressAge"`
 	BrokerProgressAges []float64             `json:"brokerProgressAges,omitempty"`
+	// FreshnessBound is the age of progress at which a breaker opens.
+	FreshnessBound float64 `json:"freshnessBound,omitempty"`
 	// Latencies holds one element for each recent second, newest first.
 	Latencies []LatencyCounts `json:"latencies,omitempty"`
 	// LatencyMaxima holds the greatest latency of each of those seconds.
@@ -184,6 +186,7 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 	if view, _ := source.GetView(); view != nil {
 		final, newest := view.GetFinalSchedule(m.options.Genesis), view.GetSchedule(m.options.Genesis)
 		report.ProtocolVersion = final.GetProtocolVersion(view.Final.Block)
+		report.FreshnessBound = final.GetFreshnessBound(view.Final.Block + 1).Seconds()
 		// A cancellation that is not final may be abandoned.
 		report.RequiredProtocolVersion = max(
 			final.GetProtocolVersion(chain.NewestBlock), newest.GetProtocolVersion(chain.NewestBlock))

@@ -160,6 +160,9 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 	}
 	viewers := slices.DeleteFunc(slices.Concat(c.Producers, c.Gateways), func(node *Node) bool { return node.getView() == nil })
 	c.HasChain = len(viewers) > 0
+	for _, node := range viewers {
+		c.ProgressBound = max(c.ProgressBound, node.getView().FreshnessBound)
+	}
 	c.mergeBlocks(viewers, now)
 	c.mergeLatencies(viewers)
 	c.diagnose()

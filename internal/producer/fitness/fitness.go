@@ -118,8 +118,12 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 		m.slowDuration = 0
 		m.isSlow = false
 	}
-	// When all links slow down together, the peers' reports of that take half a round trip to arrive.
-	hasLasted := m.slowDuration >= m.scale(minSlowDuration)+distance/2
+	minDuration := m.scale(minSlowDuration)
+	if distance > 0 {
+		// When all links slow down together, the peers' reports of that come up to a round trip after the first sign.
+		minDuration += observation.RoundTrip
+	}
+	hasLasted := m.slowDuration >= minDuration
 	// The mean of a new leader includes its waits for the previous one's entries, which ended with the handover.
 	isSlow := hasLasted && (!observation.IsLeading || observation.Delay+distance > limit)
 	isExcused := observation.IsPeerOverloaded && now < m.leadAftermathUntil && distance <= limit

@@ -101,9 +101,9 @@ func TestOverloadExcusesNeitherAFollowerNorADistance(t *testing.T) {
 	for _, observation := range []Observation{starved, distant} {
 		m := New(0, time.Second)
 		observation.IsPeerOverloaded = true
-		observeUntilChange(&m, observation, 250*time.Millisecond)
+		observeUntilChange(&m, observation, 300*time.Millisecond)
 		if m.IsFit() {
-			t.Errorf("%+v is fit after 250ms", observation)
+			t.Errorf("%+v is fit after 300ms", observation)
 		}
 	}
 }

@@ -179,6 +179,8 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	if tip != nil {
 		c.hedgeIfLate(now, tip)
 		c.resendIfStalled(now, tip)
+	} else {
+		c.selectNearestPrimary(now)
 	}
 	if needsLog {
 		c.reader.fetcher.Step(now, c.Tree, c.Sender, func() (entrytree.Attempt, bool) { return c.selectFetch(now) })

@@ -10,7 +10,7 @@ import (
 
 // The durations scale with the interval.
 const (
-	// hedgeDelay, plus the primary's round trip, is the wait for a majority of acks before the second gateway is used too.
+	// hedgeDelay, plus the least round trip, is the wait for a majority of acks before the second gateway is used too.
 	hedgeDelay = 10 * time.Millisecond
 	// hedgeDuration is how long both gateways carry the appends after the last late one.
 	hedgeDuration          = 250 * time.Millisecond
@@ -66,11 +66,23 @@ func (c *Client) recordFirstAck(from wire.NodeID) {
 	}
 }
 
+// selectNearestPrimary prepares the next turn of a follower, which has no acks to judge the gateways by.
+func (c *Client) selectNearestPrimary(now monotime.Time) {
+	for _, g := range c.gateways {
+		primary := c.hedge.primary
+		if primary != nil && g.isActive && g.breaker.IsClosed(now) && isMuchShorter(g.roundTrip, primary.roundTrip) {
+			c.hedge.primary = g
+		}
+	}
+}
+
 // hedgeIfLate starts or extends the hedging when the oldest timed entry lacks a majority for too long.
 func (c *Client) hedgeIfLate(now monotime.Time, tip *chain.Entry) {
 	primary := c.hedge.primary
-	// Under load every ack is slow, and a second copy of each entry would make it slower.
-	if primary == nil || !c.writer.hasWaited(now, c.Genesis.Scale(hedgeDelay)+primary.roundTrip+2*c.writer.latency.getQueueingDelay()) {
+	// Under load every ack is slow, and a second copy of each entry would make it slower. The round trip is not the
+	// primary's own, or a distant primary would never lose to a nearer gateway.
+	timeout := c.Genesis.Scale(hedgeDelay) + c.GetLeastRoundTrip() + 2*c.writer.latency.getQueueingDelay()
+	if primary == nil || !c.writer.hasWaited(now, timeout) {
 		return
 	}
 	wasHedging := now < c.hedge.until

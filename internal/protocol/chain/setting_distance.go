@@ -8,8 +8,8 @@ import (
 
 // The durations scale with the interval.
 const (
-	// defaultMaxRoundTrip applies unless SettingMaxRoundTrip is greater.
-	defaultMaxRoundTrip = 100 * time.Millisecond
+	// minFreshnessBound applies unless SettingMaxRoundTrip needs more.
+	minFreshnessBound = 250 * time.Millisecond
 	// greatestMaxRoundTrip lets a seal become final before the deadline at which it is shown as provisional.
 	greatestMaxRoundTrip = 300 * time.Millisecond
 )
@@ -17,17 +17,17 @@ const (
 // MaxLeaderPriority is the greatest priority of a producer.
 const MaxLeaderPriority = math.MaxUint8
 
-// GetMaxRoundTrip returns the round trip between two nodes that the bounds of block allow for.
+// GetMaxRoundTrip returns the round trip between two nodes that is stated for block, or 0.
 func (s Schedule) GetMaxRoundTrip(block uint64) time.Duration {
 	milliseconds := s.getInteger(SettingMaxRoundTrip, block, s.Genesis.MaxRoundTripMilliseconds)
-	return max(time.Duration(milliseconds)*time.Millisecond, s.Genesis.Scale(defaultMaxRoundTrip))
+	return time.Duration(milliseconds) * time.Millisecond
 }
 
 // GetFreshnessBound returns for how long after a probe was sent its answer proves progress, while block is the first
-// that is not final. It covers the probe's round trip, that of the leader's proof of a quorum, and the periods of both.
+// that is not final. It outlasts a handover, in which 2.5 round trips and two probe periods pass between two proofs.
 // It follows no measurement, because a slowly rising delay would then extend its own bound.
 func (s Schedule) GetFreshnessBound(block uint64) time.Duration {
-	return s.GetMaxRoundTrip(block) * 5 / 2
+	return max(3*s.GetMaxRoundTrip(block), s.Genesis.Scale(minFreshnessBound))
 }
 
 // GetLeaderPriority returns the priority of a member in block.

@@ -16,7 +16,7 @@ func TestFreshnessBoundFollowsTheMaxRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, 250*time.Millisecond, schedule.GetFreshnessBound(19))
-	require.Equal(t, 500*time.Millisecond, schedule.GetFreshnessBound(20))
+	require.Equal(t, 600*time.Millisecond, schedule.GetFreshnessBound(20))
 	require.Equal(t, 250*time.Millisecond, schedule.GetFreshnessBound(30), "no value shortens the default")
 	_, err := extendSchedule(schedule, 40, SettingMaxRoundTrip, EncodeInteger(301))
 	require.ErrorContains(t, err, "is 301 ms, expected at most 300 ms")

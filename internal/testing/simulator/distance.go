@@ -53,7 +53,7 @@ func (o *operator) draftDistanceChange(schedule chain.Schedule, height uint64) *
 // It does not ask package chain for the factor.
 func (c *cluster) getMaxProofAge(finalHeight uint64) time.Duration {
 	roundTrip := c.history.finalState.GetSchedule().GetMaxRoundTrip(finalHeight + 1)
-	return max(defaultMaxProofAge, roundTrip*255/100)
+	return max(defaultMaxProofAge, roundTrip*306/100)
 }
 
 // listPreferred returns those of candidates that have the greatest leader priority.

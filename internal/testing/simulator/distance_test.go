@@ -41,7 +41,7 @@ func TestHandoverBetweenDistantProducersRefusesNoPayment(t *testing.T) {
 	}
 }
 
-// A round trip above 350 ms leaves the producer without a turn, and one above 250 ms without a fresh view.
+// Such round trips leave the producer without a turn and without a fresh view.
 func TestDistantProducerResolvesItsAbandonedPayments(t *testing.T) {
 	t.Parallel()
 	for _, delay := range listMilliseconds(200, 400, 600) {
@@ -95,8 +95,11 @@ func TestKnownIssueGatewayAWholeIntervalAwayDoesNotFollowASoloProducer(t *testin
 // A read at latest needs a fresh view, and waits readTimeout for one.
 func TestKnownIssueDistantProducersLeaveNoFreshViewForARead(t *testing.T) {
 	t.Parallel()
-	findRefusedRead := func(delay time.Duration) error {
-		s := newScenario(t, 1, allowVoids)
+	findRefusedRead := func(delay, maxRoundTrip time.Duration) error {
+		s := newScenario(t, 1, func(parameters *settings) {
+			allowVoids(parameters)
+			parameters.maxRoundTrip = maxRoundTrip
+		})
 		s.clients.isStopped = true
 		s.addLinkFault("delay", linkFault{from: s.producers, to: s.producers, delay: delay})
 		s.advance(4 * time.Second)
@@ -110,8 +113,8 @@ func TestKnownIssueDistantProducersLeaveNoFreshViewForARead(t *testing.T) {
 		}
 		return nil
 	}
-	if err := findRefusedRead(100 * millisecond); err != nil {
+	if err := errors.Join(findRefusedRead(100*millisecond, 0), findRefusedRead(150*millisecond, 300*millisecond)); err != nil {
 		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, "promise-38", func() error { return findRefusedRead(260 * millisecond) })
+	knownbug.ExpectFailure(t, "promise-38", func() error { return findRefusedRead(260*millisecond, 0) })
 }

@@ -164,6 +164,11 @@ func FuzzGatewayMessages(f *testing.F) {
 		startProducer()
 		startBroker()
 		forgeFor(2 * time.Second)
+		// The last forged probe may have asked for excerpts, which the gateway's own first probe would end too late.
+		for receiver := range s.iterate(s.producers | s.brokers) {
+			s.send(sender.gateway, true, wire.Address{Node: receiver.id, Lane: wire.LaneClient}, new(wire.Probe))
+		}
+		s.advance(2 * millisecond)
 		startGateway()
 		s.end()
 		for _, p := range s.clients.payments {

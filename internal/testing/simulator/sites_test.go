@@ -64,6 +64,11 @@ func TestDistantSitesPreconfirmWithinTwoAndAHalfRoundTrips(t *testing.T) {
 			parameters.producerCount = layout.producerCount
 			parameters.maxRoundTrip = layout.maxRoundTrip
 		})
+		for n := range s.iterate(s.producers) {
+			if !n.getProducerStatus().IsFit {
+				t.Errorf("%+v: %s is unfit, although all links slowed down together", layout, n)
+			}
+		}
 		maxP99 := 5 * layout.delay
 		if layout.maxRoundTrip == 0 {
 			maxP99 = 6 * layout.delay

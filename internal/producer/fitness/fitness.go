@@ -111,8 +111,10 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 	}
 
 	limit := max(m.scale(minSlowDelay), slowFactor*observation.Reference)
-	distance := max(0, observation.RoundTrip-observation.ReferenceRoundTrip-m.scale(roundTripAllowance))
-	latency := m.meanDelay + distance
+	distance := m.measureDistance(&observation)
+	// The peers' delay excuses no distance, so that counts against minSlowDelay whatever the limit is.
+	weightedDistance := multiplyByRatio(distance, limit, m.scale(minSlowDelay))
+	latency := m.meanDelay + weightedDistance
 	m.slowDuration += elapsed
 	if !observation.HasReference || latency <= limit {
 		m.slowDuration = 0
@@ -125,7 +127,7 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 	}
 	hasLasted := m.slowDuration >= minDuration
 	// The mean of a new leader includes its waits for the previous one's entries, which ended with the handover.
-	isSlow := hasLasted && (!observation.IsLeading || observation.Delay+distance > limit)
+	isSlow := hasLasted && (!observation.IsLeading || observation.Delay+weightedDistance > limit)
 	isExcused := observation.IsPeerOverloaded && now < m.leadAftermathUntil && distance <= limit
 	m.isSlow = m.isSlow || isSlow
 	switch {
@@ -139,6 +141,12 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 		// A producer that flaps must not collect its probation in the gaps.
 		m.probation = max(m.probation, m.nextProbation/2)
 	}
+}
+
+// measureDistance returns the part of the round trip that neither the peers' round trip nor the own delay explains.
+func (m *Monitor) measureDistance(observation *Observation) time.Duration {
+	explained := observation.ReferenceRoundTrip + m.scale(roundTripAllowance) + 2*m.meanDelay
+	return max(0, observation.RoundTrip-explained)
 }
 
 func (m *Monitor) observeTurn(isLoadHeavy bool) {

@@ -110,12 +110,14 @@ func TestOverloadExcusesNeitherAFollowerNorADistance(t *testing.T) {
 
 func TestOnlyTheExcessOverThePeersRoundTripCounts(t *testing.T) {
 	for _, test := range []struct {
-		roundTrip, reference time.Duration
+		roundTrip, reference int
 		isFit                bool
 	}{{39, 0, true}, {45, 0, false}, {180, 150, true}, {200, 150, false}, {10, 150, true}} {
 		m, observation := New(0, time.Second), healthy
-		observation.RoundTrip = test.roundTrip * time.Millisecond
-		observation.ReferenceRoundTrip = test.reference * time.Millisecond
+		// An earlier turn of a peer with a slow disk leaves this reference.
+		observation.Reference = MaxDelay
+		observation.RoundTrip = time.Duration(test.roundTrip) * time.Millisecond
+		observation.ReferenceRoundTrip = time.Duration(test.reference) * time.Millisecond
 		observeUntilChange(&m, observation, time.Second)
 		if m.IsFit() != test.isFit {
 			t.Errorf("%+v: fit is %t, expected %t", observation, m.IsFit(), test.isFit)

@@ -101,8 +101,10 @@ func (m *Machine) getRank(now monotime.Time) tracker.Rank {
 
 // rankSuccessor returns the rank of p as the successor of this leader.
 func (m *Machine) rankSuccessor(now monotime.Time, p *tracker.Peer) tracker.Rank {
+	reference, _ := m.peers.GetQuorumValue(now, m.members.QuorumSize(), getReportedRoundTrip)
+	isDistant := getReportedRoundTrip(p)-reference > m.timeouts.MaxHandoverDetour
 	switch {
-	case p.Status.Fitness >= wire.FitnessSlow:
+	case p.Status.Fitness >= wire.FitnessSlow || isDistant:
 		// Only a leader that must go gains by that handover. Slow producers would otherwise pass the lead between them
 		// before a distant, fit one has acknowledged any of their epochs.
 		return tracker.RankLastResort
@@ -119,9 +121,7 @@ func (m *Machine) isVerdictDoubtful(now monotime.Time, p *tracker.Peer) bool {
 	if m.relays.isRelayed {
 		return !m.relays.isRelay(now, p.Index)
 	}
-	reference, _ := m.peers.GetQuorumValue(now, m.members.QuorumSize(), getReportedRoundTrip)
-	excess := max(getNetRoundTrip(p)-m.getQuorumRoundTrip(now), getReportedRoundTrip(p)-reference)
-	return excess > m.timeouts.MaxHandoverDetour
+	return getNetRoundTrip(p)-m.getQuorumRoundTrip(now) > m.timeouts.MaxHandoverDetour
 }
 
 func (m *Machine) describeEarlyHandover(now monotime.Time) string {

@@ -21,7 +21,7 @@ const (
 )
 
 func drawMaxRoundTrip(random *rand.Rand) time.Duration {
-	return drawElement[time.Duration](random, 0, 150, 200, 300) * time.Millisecond
+	return time.Duration(drawElement(random, 0, 150, 200, 300)) * time.Millisecond
 }
 
 // drawLeaderPriorities returns one of three values for each producer.

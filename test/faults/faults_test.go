@@ -78,6 +78,9 @@ func buildWorkload(t *testing.T, selected *scenario.Scenario, isReduced bool) be
 	flags := pflag.NewFlagSet("workload", pflag.ContinueOnError)
 	workload.RegisterFlags(flags)
 	require.NoError(t, selected.ApplyWorkload(flags))
+	// A full flood would starve the devnets of other scenarios.
+	workload.CopyFloodCount /= smallMachineDivisor
+	workload.UnfundedFloodCount /= smallMachineDivisor
 	if isReduced || workload.Rate > maxSharedRate {
 		workload.OldReadRate /= smallMachineDivisor
 		workload.MerchantCount = (workload.MerchantCount + smallMachineDivisor - 1) / smallMachineDivisor

@@ -31,6 +31,8 @@ type Call struct {
 	resultBuffer   *[]byte
 	hasFailed      bool
 	hasComputeSlot bool
+	// isWasted is set by MarkWasted.
+	isWasted bool
 	// isStale is set by MarkStale, and needsFailover if another node may have a better answer.
 	isStale, needsFailover bool
 	// rule is set unless the caller is an operator. isAuthorized is set once the handler has checked its addresses.
@@ -101,6 +103,7 @@ func (c *Call) ParseParams(requiredCount int, targets ...*gjson.Result) error {
 // Finish answers a call that a PaymentHandler received, like the return values of a Handler.
 // It does not block and may be called from any goroutine.
 func (c *Call) Finish(result []byte, err error) {
+	c.countWaste(err)
 	session := c.exchange.session
 	if session.server.waitingCalls[classPayment].used.Load() > maxInlinePaymentCount {
 		c.finish(result, err, flushByWriter)

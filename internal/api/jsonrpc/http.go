@@ -197,6 +197,7 @@ func (s *session) answerMessage(body io.Reader, lengthHint int64) (*exchange, er
 	s.prepareToBlock()
 	s.paceInput(0)
 	s.httpDone.Wait()
+	s.payForWaste()
 	return exchange, nil
 }
 

@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // checkNeedsTurn reports whether serve blocks while other connections hold all turns.
@@ -216,11 +214,5 @@ func TestParseSlotIsReleasedBeforeATurn(t *testing.T) {
 
 func TestBurstOfRefusedSmallPaymentsNeedsATurn(t *testing.T) {
 	frame := encodeClientFrame(ws.OpText, true, buildRequest("1", "payUnfunded", `"0x`+strings.Repeat("ab", 118)+`"`))
-	needsTurn := checkFramesNeedTurn(t, strings.Repeat(frame, 2000))
-	knownbug.ExpectFailure(t, "crash-32", func() error {
-		if !needsTurn {
-			return errors.New("2000 refused payments of one connection took no turn")
-		}
-		return nil
-	})
+	require.True(t, checkFramesNeedTurn(t, strings.Repeat(frame, 2000)))
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/fdtable"
@@ -98,6 +99,8 @@ type Server struct {
 	workers          *workerPool
 	// polls and handshakes hold the work that gives way to payments.
 	polls, handshakes *lowPriorityQueue
+	// waste limits the wasted payment calls of all sessions.
+	waste *rate.Limiter
 	// forwarder is nil without ForwardMethods.
 	forwarder *forwarder
 
@@ -138,6 +141,7 @@ func NewServer(options Options) *Server {
 	server.computeSlots = make(chan struct{}, cap(server.readTurns))
 	server.tokenSlots = make(chan struct{}, cap(server.readTurns))
 	server.polls = newLowPriorityQueue(cap(server.readTurns))
+	server.waste = newWasteLimiter()
 	server.handshakes = newLowPriorityQueue(cap(server.readTurns))
 	server.waitingCalls = [classCount]*Budget{
 		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),

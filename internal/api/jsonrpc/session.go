@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -46,6 +47,9 @@ type session struct {
 	computeQueueOnce sync.Once
 	// lockQueue is held by the one call that waits in LockFairly.
 	lockQueue sync.Mutex
+
+	// wasteCount is the excess of wasted payment calls over useful ones since the last payForWaste.
+	wasteCount atomic.Int64
 
 	// Only the reading goroutine uses these.
 	// readAt is when the last read from a WebSocket returned.

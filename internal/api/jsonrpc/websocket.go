@@ -72,6 +72,7 @@ func (s *session) readFrames(source *frameSource, buffered *bufio.Reader) error 
 			return err
 		}
 		s.paceInput(minInputCostBytes)
+		s.payForWaste()
 	}
 }
 

@@ -130,6 +130,9 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		rejection := &rule.RefusalError{Reason: rule.ErrRejected, Rejection: record.Reason}
 		invalid, isInvalid = chainview.NewInvalidPaymentError(rejection.Error()), true
 	}
+	if record.IsRepeat || errors.Is(err, chainview.ErrUnfundedFlood) {
+		s.call.MarkWasted()
+	}
 	_, needsReplica := errors.AsType[*chainview.NeedsReplicaError](err)
 	switch {
 	case needsReplica:

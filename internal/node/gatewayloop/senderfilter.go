@@ -1,7 +1,6 @@
 package gatewayloop
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,6 +18,8 @@ const (
 	sampleBurst      = 40
 	// filterRunLength is the number of payments that are all checked after each unfunded sender.
 	filterRunLength = 256
+	// minVectorCount payments fill enough of a vector.
+	minVectorCount = 4
 	// unfundedPerSecond and unfundedBurst are the payments of unfunded senders that a node still forwards,
 	// because the payment that funds them may be on its way.
 	unfundedPerSecond = 200
@@ -44,6 +45,24 @@ func newSenderFilter(chainID uint64, isUnfunded func(common.Address) bool) *send
 	}
 }
 
+// recoverAhead sets the senders that check is about to need in vector lanes, which takes a fifth of the time.
+func (s *senderFilter) recoverAhead(genesis *chain.Genesis, submissions []*chainview.Submission) {
+	if len(submissions) < minVectorCount || s.count.Load() >= s.checkUntil.Load() {
+		return
+	}
+	payments, checks := make([]chain.Payment, len(submissions)), make([]chain.PaymentCheck, len(submissions))
+	for index, submission := range submissions {
+		payments[index].Raw = submission.Payment.Raw
+		checks[index].Payment = &payments[index]
+	}
+	chain.CheckPayments(genesis, checks)
+	for index, submission := range submissions {
+		if checks[index].Error == nil && !submission.Payment.IsEnvelope() {
+			submission.Payment.Sender = payments[index].Sender
+		}
+	}
+}
+
 // check returns the error of a payment that must not be forwarded, or nil.
 func (s *senderFilter) check(payment *chain.Payment) error {
 	number := s.count.Add(1)
@@ -51,7 +70,10 @@ func (s *senderFilter) check(payment *chain.Payment) error {
 	if !isChecked {
 		return nil
 	}
-	err := payment.RecoverSender(s.chainID)
+	var err error
+	if payment.Sender == (common.Address{}) || payment.IsEnvelope() {
+		err = payment.RecoverSender(s.chainID)
+	}
 	if err == nil && !s.isUnfunded(payment.GetFeePayer()) {
 		return nil
 	}
@@ -60,8 +82,7 @@ func (s *senderFilter) check(payment *chain.Payment) error {
 		return &chainview.InvalidPaymentError{Message: err.Error()}
 	}
 	if !s.limiter.Allow() {
-		// This is no verdict: the view may lack the payment that funds the sender.
-		return fmt.Errorf("%w: too many payments that lack funds are arriving", chainview.ErrUnavailable)
+		return chainview.ErrUnfundedFlood
 	}
 	return nil
 }

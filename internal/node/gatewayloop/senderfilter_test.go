@@ -37,3 +37,23 @@ func TestFilterBoundsItsSamplesButNotTheChecksAfterAFinding(t *testing.T) {
 	}
 	require.Equal(t, burst+filterRunLength, checkCount)
 }
+
+func TestFilterRecoversAheadOnlyAfterAFinding(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	filter := newSenderFilter(network.Genesis.ChainID, func(common.Address) bool { return false })
+	var submissions []*chainview.Submission
+	var expected common.Address
+	for nonce := range uint64(minVectorCount) {
+		payment := network.SignPayment(0, nonce, common.Address{1}, 1, nil)
+		expected, payment.Sender = payment.Sender, common.Address{}
+		submissions = append(submissions, &chainview.Submission{Payment: payment})
+	}
+	filter.recoverAhead(network.Genesis, submissions)
+	require.Zero(t, submissions[0].Payment.Sender)
+
+	filter.checkUntil.Store(filterRunLength)
+	filter.recoverAhead(network.Genesis, submissions)
+	for _, submission := range submissions {
+		require.Equal(t, expected, submission.Payment.Sender)
+	}
+}

@@ -21,6 +21,7 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 	b.submittedAt.Store(int64(now))
 	admitted, byteCount := make([]*chainview.Submission, 0, len(submissions)), 0
 	tryPut := f.submissions.TryPut
+	b.filter.recoverAhead(f.Genesis, submissions)
 	for _, submission := range submissions {
 		err := ErrLoading
 		if f.isRunning.Load() {

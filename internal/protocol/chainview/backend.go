@@ -21,6 +21,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOverloaded is the ErrUnavailable of a gateway that sheds load.
 	ErrOverloaded = fmt.Errorf("%w: the producers are overloaded", ErrUnavailable)
+	// ErrUnfundedFlood is no verdict: the view may lack the payment that funds the sender.
+	ErrUnfundedFlood = fmt.Errorf("%w: too many payments that lack funds are arriving", ErrUnavailable)
 	// ErrOutcomeUnknown means that a payment was forwarded and got no answer in time.
 	ErrOutcomeUnknown = errors.New("outcome unknown, send the same bytes again")
 	// ErrNotConfirmed means that a payment is accepted, but neither preconfirmed nor final in time.

@@ -72,6 +72,11 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.preparePaymentTypes(ctx, terms); err != nil {
 		return err
 	}
+	if r.workload.UnfundedFloodCount > 0 {
+		if err := r.flood.signUnfunded(terms); err != nil {
+			return err
+		}
+	}
 	firstNonces, err := r.fetchNonces(ctx, senders)
 	if err != nil {
 		return fmt.Errorf("fetch the senders' nonces: %w", err)

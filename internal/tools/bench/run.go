@@ -73,6 +73,7 @@ type run struct {
 	addresses []common.Address
 
 	generator *generator
+	flood     flood
 	// wallets is nil without Workload.HasWalletCalls.
 	wallets   *walletDriver
 	heads     *headWatcher
@@ -245,6 +246,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 		sentCount := reads.sendReads(loadContext, r.workload.getCoalesceInterval(r.workload.ReadRate+r.workload.OldReadRate))
 		r.history.Reads = reads.reads[:sentCount]
 	})
+	load.Go(func() { r.sendFlood(loadContext) })
 	if r.options.Script != nil {
 		load.Go(func() {
 			defer endLoad()

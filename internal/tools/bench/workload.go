@@ -47,6 +47,9 @@ type Workload struct {
 	CallCount                        int
 	UsesAsset                        bool
 
+	// CopyFloodCount and UnfundedFloodCount are numbers of connections.
+	CopyFloodCount, UnfundedFloodCount int
+
 	BurstCount, BurstMemoBytes int
 	BurstInterval              time.Duration
 
@@ -106,6 +109,8 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.DuplicateShare, "duplicates", 0, "share of the payments that are also sent to a second endpoint")
 	flags.Float64Var(&w.ConflictShare, "conflicts", 0, "share of the payments that race another with the same nonce")
 	flags.Float64Var(&w.UnfundedShare, "unfunded", 0, "share of the payments that lack funds, and must be refused")
+	flags.IntVar(&w.CopyFloodCount, "flood-copies", 0, "WebSockets that flood one node with copies of a payment")
+	flags.IntVar(&w.UnfundedFloodCount, "flood-unfunded", 0, "WebSockets that flood one node with unfunded payments")
 	flags.IntVar(&w.MemoBytes, "memo-bytes", 0, "size of the memo of every payment")
 	flags.IntVar(&w.CallCount, "calls", 0, "send envelopes of this many transfers each, in place of type 2")
 	flags.BoolVar(&w.UsesAsset, "asset", false, "transfer a new asset, which devnet wallet 0 creates and mints")
@@ -162,6 +167,8 @@ func (w *Workload) Validate() error {
 		{"duplicates", w.DuplicateShare, 0, 1},
 		{"conflicts", w.ConflictShare, 0, 1 - w.DuplicateShare},
 		{"unfunded", w.UnfundedShare, 0, 1},
+		{"flood-copies", float64(w.CopyFloodCount), 0, 10_000},
+		{"flood-unfunded", float64(w.UnfundedFloodCount), 0, 10_000},
 		{"memo-bytes", float64(w.MemoBytes), 0, maxMemoBytes},
 		{"calls", float64(w.CallCount), 0, envelope.MaxCallCount},
 		{"burst", float64(w.BurstCount), 0, 10_000},

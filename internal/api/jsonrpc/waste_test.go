@@ -1,0 +1,60 @@
+package jsonrpc
+
+import (
+	"io"
+	"net"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
+	"github.com/zamora-pay/zanzibar/internal/network/socket"
+)
+
+// measureServing returns the virtual time in which one WebSocket makes the calls of methods, repeatCount times over.
+func measureServing(t *testing.T, repeatCount int, methods ...string) (elapsed time.Duration) {
+	synctest.Test(t, func(*testing.T) {
+		server := NewServer(Options{})
+		defer server.endDraining()
+		server.HandlePayments(access.RulePublic, func(calls []*Call) {
+			for _, call := range calls {
+				switch call.Method() {
+				case "invalid":
+					call.Finish(nil, Errorf(CodeInvalidInput, "insufficient funds"))
+				case "overloaded":
+					call.Finish(nil, Errorf(CodeUnavailable, "overloaded"))
+				case "repeated":
+					call.MarkWasted()
+					call.Finish(nil, nil)
+				default:
+					call.Finish(nil, nil)
+				}
+			}
+		}, "useful", "invalid", "overloaded", "repeated")
+		var frames strings.Builder
+		for _, method := range methods {
+			frames.WriteString(encodeClientFrame(ws.OpText, true, buildRequest("1", method, `"0xab"`)))
+		}
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		start := time.Now()
+		newFrameServer(strings.Repeat(frames.String(), repeatCount))(server, &socket.Conn{Conn: near})
+		elapsed = time.Since(start)
+	})
+	return elapsed
+}
+
+func TestOnlyMostlyWastedConnectionsAreRateLimited(t *testing.T) {
+	const callCount = 3 * wasteBurstCount
+	leastTime := wasteBurstCount * time.Second / time.Duration(wastePerCoreSecond*runtime.GOMAXPROCS(0))
+	require.Greater(t, measureServing(t, callCount, "invalid"), leastTime)
+	require.Greater(t, measureServing(t, callCount, "repeated", "overloaded"), leastTime)
+	require.Zero(t, measureServing(t, callCount, "overloaded"))
+	require.Zero(t, measureServing(t, callCount, "invalid", "useful"))
+}

@@ -65,9 +65,7 @@ func (l *Ledger) writeBalance(asset uint32, owner *common.Address, index uint32,
 // updateRecord sets the record at index, whose kind has no expiry and no index, to updated.Balance, which is not 0.
 func (l *Ledger) updateRecord(index uint32, updated *Account) {
 	stored := l.records.table.getRecord(index)
-	if !l.isReplaying {
-		l.journalAccount(index|recordFlag, stored, false)
-	}
+	l.journalAccount(index|recordFlag, stored, false)
 	updated.Nonce = stored.Nonce
 	l.records.table.setAccount(stored, updated)
 }

@@ -25,9 +25,10 @@ import (
 
 const (
 	defaultAttemptTimeout = 4 * time.Second
-	maxIdleConnections    = 64
-	minRetryDelay         = 10 * time.Millisecond
-	maxRetryDelay         = 500 * time.Millisecond
+	// maxIdleConnections exceeds the concurrent calls of a busy server. Each call beyond it costs a TLS handshake.
+	maxIdleConnections = 1024
+	minRetryDelay      = 10 * time.Millisecond
+	maxRetryDelay      = 500 * time.Millisecond
 	// timeoutPenalty is how long failovers skip a gateway that timed out. Without it, each quick
 	// refusal by the healthy gateways would cost another timeout.
 	timeoutPenalty = 30 * time.Second

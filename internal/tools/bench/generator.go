@@ -22,6 +22,8 @@ import (
 const (
 	// answerSlack is added to the confirmation wait to give the client's own timeout.
 	answerSlack = time.Second
+	// openPoolDuration is the latency for which the HTTP connections that are opened before the load suffice.
+	openPoolDuration = 100 * time.Millisecond
 	// backlogInterval is how often due resends are released.
 	backlogInterval = 5 * time.Millisecond
 	// answerGroupLength bounds the answers that share one acquisition of the lock.
@@ -96,7 +98,10 @@ func newGenerator(r *run) (*generator, error) {
 	if r.workload.UsesProvisional {
 		path = provisionalPath
 	}
-	g.connections = r.connect(r.sendNodes, path, pipeline.Options{Handler: g, BatchSize: r.workload.BatchSize})
+	g.connections = r.connect(r.sendNodes, path, pipeline.Options{
+		Handler: g, BatchSize: r.workload.BatchSize,
+		OpenTLSCount: int(r.workload.Rate*openPoolDuration.Seconds()) / r.workload.BatchSize / len(r.sendNodes),
+	})
 	if r.workload.BurstCount > 0 {
 		g.connections = append(g.connections, r.connect(r.sendNodes, path, pipeline.Options{Handler: g, BatchSize: 1})...)
 	}

@@ -87,6 +87,7 @@ func (d *walletDriver) openConnections() ([]pipeline.Connection, error) {
 		connection, err := pipeline.NewSessions(pipeline.SessionOptions{
 			URL: d.cluster.Nodes[node].RPCURL + walletPath, Handler: d,
 			Timeout: d.workload.ConfirmationWait + answerSlack, MaxSessionCount: int(sessionCount),
+			OpenSessionCount: int(d.workload.Rate * loadShares[endpoint] * openPoolDuration.Seconds()),
 		})
 		if err != nil {
 			return nil, err

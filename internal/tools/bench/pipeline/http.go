@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -40,7 +41,20 @@ func NewHTTP(options Options) Connection {
 	for range options.HTTPPoolSize {
 		c.requests.Go(c.postQueued)
 	}
+	if strings.HasPrefix(options.URL, "https:") {
+		c.openConnections(min(options.OpenTLSCount, maxHTTPConnections))
+	}
 	return c
+}
+
+// openConnections makes count requests at once, which open about as many connections.
+func (c *httpConnection) openConnections(count int) {
+	var requests sync.WaitGroup
+	for range count {
+		// A failure shows in the load.
+		requests.Go(func() { _, _, _ = c.client.GetTimeout(nil, c.URL, c.Timeout) })
+	}
+	requests.Wait()
 }
 
 func (c *httpConnection) Send(ids []uint32) {

@@ -35,6 +35,9 @@ type Options struct {
 	// HTTPPoolSize, if set, bounds the HTTP connections, and makes further requests wait for one. Otherwise
 	// every request in flight gets its own, and a short delay causes a storm of new connections.
 	HTTPPoolSize int
+	// OpenTLSCount is the number of HTTPS connections that NewHTTP opens before it returns. During a load, each
+	// handshake would delay its request, and so make the next requests open more.
+	OpenTLSCount int
 }
 
 // Connection is a link to one server. It reconnects by itself.

@@ -102,12 +102,18 @@ func (s *Session) connect(deadline time.Time) error {
 	}
 	s.tcp = socket.Wrap(dialed)
 	s.conn = s.tcp
+	s.deadline = deadline
+	_ = s.tcp.SetDeadline(deadline)
 	if s.pool.tlsConfig != nil {
-		s.conn = tls.Client(s.tcp, s.pool.tlsConfig)
+		secured := tls.Client(s.tcp, s.pool.tlsConfig)
+		if err := secured.Handshake(); err != nil {
+			s.disconnect()
+			return err
+		}
+		s.conn = secured
 	}
 	s.reader.Reset(s.conn)
 	s.writer.Reset(s.conn)
-	s.deadline = time.Time{}
 	return nil
 }
 

@@ -8,7 +8,11 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/errgroup"
 )
+
+// maxConcurrentDials stays far below a listener's backlog.
+const maxConcurrentDials = 32
 
 // SessionHandler makes the calls of sessions. Each id that is passed to Send ends in exactly one call of its methods.
 type SessionHandler interface {
@@ -26,6 +30,8 @@ type SessionOptions struct {
 	Timeout time.Duration
 	// MaxSessionCount bounds the sessions in progress, and so the HTTP connections. Further ones wait, in order.
 	MaxSessionCount int
+	// OpenSessionCount sessions connect before NewSessions returns, as the pool of a load balancer has before a load.
+	OpenSessionCount int
 }
 
 // sessionPool runs each Session on a worker goroutine, which keeps its grown stack while it is idle.
@@ -58,7 +64,28 @@ func NewSessions(options SessionOptions) (Connection, error) {
 	if isTLS {
 		pool.tlsConfig = &tls.Config{ServerName: parsed.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	}
+	pool.openIdleSessions(min(options.OpenSessionCount, options.MaxSessionCount))
 	return pool, nil
+}
+
+// openIdleSessions leaves a connection that fails to the session's first call.
+func (p *sessionPool) openIdleSessions(count int) {
+	var dials errgroup.Group
+	dials.SetLimit(maxConcurrentDials)
+	deadline := time.Now().Add(p.Timeout)
+	for range count {
+		session := newSession(p)
+		p.mu.idle = append(p.mu.idle, session)
+		dials.Go(func() error {
+			session.calledAt = time.Now()
+			return session.connect(deadline)
+		})
+	}
+	_ = dials.Wait()
+	p.mu.workerCount = count
+	for _, session := range p.mu.idle {
+		p.workers.Go(func() { p.runWorker(session) })
+	}
 }
 
 // Send wakes the workers after it has released the lock: a wake-up may be a system call, and each worker takes that lock.
@@ -68,7 +95,12 @@ func (p *sessionPool) Send(ids []uint32) {
 		session.assigned <- ids[index]
 	}
 	for _, id := range ids[len(sessions):][:newCount] {
-		go p.runWorker(id)
+		go func() {
+			defer p.workers.Done()
+			session := newSession(p)
+			session.assigned <- id
+			p.runWorker(session)
+		}()
 	}
 }
 
@@ -86,11 +118,9 @@ func (p *sessionPool) reserveSessions(ids []uint32) (sessions []*Session, newCou
 	return sessions, newCount
 }
 
-func (p *sessionPool) runWorker(id uint32) {
-	defer p.workers.Done()
-	session := newSession(p)
+func (p *sessionPool) runWorker(session *Session) {
 	defer session.disconnect()
-	for isOpen := true; isOpen; id, isOpen = <-session.assigned {
+	for id := range session.assigned {
 		p.Handler.RunSession(id, session)
 		p.assignNext(session)
 	}

@@ -44,7 +44,7 @@ func TestSessionsKeepTheirTokensAndTheirBound(t *testing.T) {
 	var finished sync.WaitGroup
 	answers := make([]string, sessionCount)
 	connection, err := NewSessions(SessionOptions{
-		URL: url, Timeout: time.Minute, MaxSessionCount: maxSessionCount,
+		URL: url, Timeout: time.Minute, MaxSessionCount: maxSessionCount, OpenSessionCount: maxSessionCount / 2,
 		Handler: sessionFunction(func(id uint32, session *Session) {
 			defer finished.Done()
 			session.SetToken(strconv.Itoa(int(id)))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,4 +61,34 @@ func TestOverloadBreaksNoPromise(t *testing.T) {
 				"%s after the overload, a payment had outcome %v after %s", payment.ScheduledAt-droppedAt, payment.Outcome, payment.Latency.Duration())
 		}
 	})
+}
+
+// TestOverloadOfSpreadSendersAndWalletsBreaksNoPromise takes every CPU too. It asserts no rate and no latency.
+func TestOverloadOfSpreadSendersAndWalletsBreaksNoPromise(t *testing.T) {
+	skipIfShort(t)
+	cluster, err := bench.LoadDevnet(devnettest.Start(t, devnettest.Options{WalletCount: walletCount}).Directory)
+	require.NoError(t, err)
+	spread, wallets := bench.NewWorkload(), bench.NewWorkload()
+	spread.BatchSize = 20
+	wallets.ZipfExponent = 0
+	wallets.ShardIndex = 1
+	var running sync.WaitGroup
+	for name, workload := range map[string]*bench.Workload{"spread": spread, "wallets": wallets} {
+		workload.Rate = float64(overloadRatePerCPU * runtime.NumCPU() / 2)
+		workload.Duration = 4 * time.Second
+		workload.DrainTimeout = time.Second
+		workload.ShardCount = 2
+		running.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				var log bytes.Buffer
+				history, err := bench.Run(t.Context(), cluster, *workload, bench.Options{Log: &log})
+				require.NoError(t, err, log.String())
+				summary := report.Build(history)
+				require.NoError(t, summary.WriteText(&log))
+				t.Log("\n" + log.String())
+				require.NoError(t, summary.Judge())
+			})
+		})
+	}
+	running.Wait()
 }

@@ -8,7 +8,6 @@ import (
 	"math"
 	"runtime"
 	"sort"
-	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
@@ -25,19 +24,23 @@ import (
 //   - A Replayer writes no undo record. It stores the journal's end instead, and then advances that.
 //   - A position has only 32 bits, so after each 2^32 changes an unchanged account is included once.
 //
-// A deleted record loses its memory to another key, so deletionLog keeps its key. See journal/snapshot-deltas.md.
+// A deleted record loses its memory to another key, so deletionLog keeps its key.
+//
+// A write that forgets the position would make a start load an old value. So the scan also takes a checksum of the whole
+// state, which does not depend on the positions of released changes. See journal/snapshot-deltas.md.
 
 const (
 	// DeltaFormatVersion is the version of the format in docs/formats/ledger.md.
 	DeltaFormatVersion = 1
 	deltaMagic         = "ZNZBDLTA"
-	// deltaSectionCount counts the changed accounts, the new accounts, the notices, the deleted keys and the records.
-	deltaSectionCount = 5
+	// deltaSectionCount counts the changed accounts, the new accounts, the notices, the deleted keys, the records and the
+	// checksum of the state.
+	deltaSectionCount = 6
 	// loadedUndo is the newestUndo of a loaded account or record: the position before version 0.
 	loadedUndo = math.MaxUint32
 	wordBytes  = 8
-	// scanLength bounds the accounts of one read of a scan.
-	scanLength = 4096
+	// scanLength bounds the accounts of one read of a scan, so that they stay in the CPU's cache.
+	scanLength = 512
 	// minLoggedDeletionCount is the capacity of the deletionLog of an empty table.
 	minLoggedDeletionCount = 64
 )
@@ -138,6 +141,8 @@ type deltaWriter struct {
 	frames   frameWriter
 	// payload is the part of the next frame so far.
 	payload []byte
+	// stateChecksum is the sum of sumChecksums over the scans so far.
+	stateChecksum uint64
 }
 
 func (w *deltaWriter) writeAll() error {
@@ -154,6 +159,7 @@ func (w *deltaWriter) writeAll() error {
 		func() error { return w.snapshot.writeNotices(&w.frames, w.header.Base.NoticeCount) },
 		w.writeDeletedKeys,
 		w.writeChangedRecords,
+		w.writeStateChecksum,
 	} {
 		if err := writeSection(); err != nil {
 			return err
@@ -187,12 +193,15 @@ func (w *deltaWriter) writeChangedAccounts() error {
 		addresses, nextIndex = addresses[:0], 0
 		return w.flushPayload()
 	}
-	err := w.scanTable(0, uint32(w.header.Base.AccountCount), w.since, func(changed []indexedRecord) error {
-		for offset := range changed {
-			record := &changed[offset]
-			w.payload = appendCompactAccount(w.payload, record.index-nextIndex, &record.Account)
+	err := w.scanTable(0, uint32(w.header.Target.AccountCount), func(scanned *scannedRange) error {
+		for offset := range scanned.records {
+			record, index := &scanned.records[offset], scanned.first+uint32(offset)
+			if !scanned.mayHaveChanged(record) || uint64(index) >= w.header.Base.AccountCount {
+				continue
+			}
+			w.payload = appendCompactAccount(w.payload, index-nextIndex, &record.Account)
 			addresses = append(addresses, record.address[:]...)
-			nextIndex = record.index + 1
+			nextIndex = index + 1
 		}
 		if len(w.payload) < framePayloadBytes {
 			return nil
@@ -235,12 +244,10 @@ func (w *deltaWriter) writeDeletedKeys() error {
 }
 
 func (w *deltaWriter) writeChangedRecords() error {
-	if w.header.ReplacesRecords {
-		return w.reader.writeLiveRecords(&w.frames, w.snapshot)
-	}
-	err := w.scanTable(recordFlag, w.snapshot.recordCount, w.since, func(changed []indexedRecord) error {
-		for offset := range changed {
-			if record := &changed[offset]; !record.Balance.IsZero() {
+	err := w.scanTable(recordFlag, w.snapshot.recordCount, func(scanned *scannedRange) error {
+		for offset := range scanned.records {
+			record := &scanned.records[offset]
+			if !record.Balance.IsZero() && (w.header.ReplacesRecords || scanned.mayHaveChanged(record)) {
 				w.payload = AppendAccount(w.payload, &record.address, &record.Account)
 			}
 		}
@@ -255,62 +262,50 @@ func (w *deltaWriter) writeChangedRecords() error {
 	return w.flushPayload()
 }
 
-type indexedRecord struct {
-	accountRecord
-	index uint32
+// writeStateChecksum follows both scans.
+func (w *deltaWriter) writeStateChecksum() error {
+	w.payload = binary.LittleEndian.AppendUint64(w.payload, w.stateChecksum)
+	return w.flushPayload()
 }
 
-// scanTable passes on, in order, the first count accounts or records that may have changed since a version.
-func (w *deltaWriter) scanTable(flag, count uint32, since Version, handleChanged func([]indexedRecord) error) error {
-	buffer := make([]indexedRecord, min(scanLength, count))
-	for first := uint32(0); first < count; first += scanLength {
-		changed, isReadable := w.reader.readChanged(buffer[:min(scanLength, count-first)], flag, first, since, w.snapshot.at)
-		if !isReadable {
+// scannedRange has the values of consecutive accounts or records at the version of a delta.
+type scannedRange struct {
+	first   uint32
+	records []accountRecord
+	// The changes after the base have the positionCount positions from since on.
+	since         Version
+	positionCount uint64
+}
+
+func (s *scannedRange) mayHaveChanged(record *accountRecord) bool {
+	return uint64(record.newestUndo-uint32(s.since)) < s.positionCount
+}
+
+// scanTable passes on the first count accounts or records in order, and adds them to stateChecksum.
+func (w *deltaWriter) scanTable(flag, count uint32, handleRange func(*scannedRange) error) error {
+	scanned := &scannedRange{records: make([]accountRecord, min(scanLength, count)), since: w.since}
+	findFirst := func(*accountTable) (uint32, bool) { return scanned.first, true }
+	for ; scanned.first < count; scanned.first += scanLength {
+		scanned.records = scanned.records[:min(scanLength, count-scanned.first)]
+		if !w.reader.readRecords(scanned.records, flag, w.snapshot.at, findFirst) {
 			return fmt.Errorf("%w: version %d was released at index %d of %d",
-				ErrVersionUnavailable, w.snapshot.at, first, count)
+				ErrVersionUnavailable, w.snapshot.at, scanned.first, count)
 		}
-		if err := handleChanged(changed); err != nil {
+		// The end is loaded after the positions, so it exceeds each of them.
+		scanned.positionCount = w.reader.loadGreatestEnd() - uint64(w.since)
+		w.stateChecksum += sumChecksums(scanned.records, flag)
+		if err := handleRange(scanned); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readChanged is readRecords for those of len(buffer) accounts from first on that may have changed since a version.
-// They lie in one page. It returns a prefix of buffer.
-func (r *Reader) readChanged(buffer []indexedRecord, flag, first uint32, since, at Version) ([]indexedRecord, bool) {
-	r.activeCount.Add(1)
-	defer r.activeCount.Add(-1)
-	var positions [scanLength]uint32
+// loadGreatestEnd returns the greatest end that the journal has had.
+func (r *Reader) loadGreatestEnd() uint64 {
 	for ; ; runtime.Gosched() {
-		tables := r.tables.Load()
-		if tables == nil {
-			continue
+		if tables := r.tables.Load(); tables != nil {
+			return max(tables.journalEnd.Load(), tables.revertedEnd)
 		}
-		stored := tables.getTable(flag).pages[first/recordsPerPage].elements[first%recordsPerPage:][:len(buffer)]
-		for offset := range stored {
-			positions[offset] = atomic.LoadUint32(&stored[offset].newestUndo)
-		}
-		// The end is loaded after the positions, so it exceeds each of them.
-		positionCount := max(tables.journalEnd.Load(), tables.revertedEnd) - uint64(since)
-		changed := buffer[:0]
-		for offset, position := range positions[:len(stored)] {
-			if uint64(position-uint32(since)) < positionCount {
-				changed = changed[:len(changed)+1]
-				changed[len(changed)-1].index = first + uint32(offset)
-				stored[offset].loadShared(&changed[len(changed)-1].accountRecord)
-			}
-		}
-		journal, isCurrent := r.loadJournal(tables)
-		if !isCurrent {
-			continue
-		}
-		if !journal.containsVersion(at) {
-			return nil, false
-		}
-		for offset := range changed {
-			journal.restoreRecord(changed[offset].index|flag, &changed[offset].accountRecord, at)
-		}
-		return changed, true
 	}
 }

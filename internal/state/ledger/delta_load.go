@@ -26,7 +26,8 @@ var ErrInapplicableDelta = errors.New("delta does not apply to the ledger")
 
 // ApplyDelta advances a ledger that has only been loaded, by ReadSnapshot and ApplyDelta, and returns the seal of its
 // new state. It verifies the checksums, the addresses of the changed accounts, and that the total supply stays the
-// same. The caller must know that both seals are on one chain. After an error the ledger must be closed.
+// same. The caller must know that both seals are on one chain, and must call CheckDeltas after the last delta. After an
+// error the ledger must be closed.
 func (l *Ledger) ApplyDelta(reader io.Reader) (*chain.Entry, error) {
 	defer runtime.KeepAlive(l)
 	loader := &deltaLoader{ledger: l, frames: frameReader{reader: reader}}
@@ -86,7 +87,7 @@ func (d *deltaLoader) loadAll() (err error) {
 			ErrInapplicableDelta, *base, target.Seal.Block, *loaded, d.ledger.journal.end)
 	}
 	for _, loadSection := range [deltaSectionCount]func() error{
-		d.loadChangedAccounts, d.loadNewAccounts, d.loadNotices, d.loadDeletedKeys, d.loadRecords,
+		d.loadChangedAccounts, d.loadNewAccounts, d.loadNotices, d.loadDeletedKeys, d.loadRecords, d.loadStateChecksum,
 	} {
 		if err := loadSection(); err != nil {
 			return err
@@ -297,6 +298,13 @@ func (d *deltaLoader) loadRecords() error {
 			d.ledger.loadRecordChange(&key, &stored.Account)
 		}
 		return err
+	})
+}
+
+func (d *deltaLoader) loadStateChecksum() error {
+	return d.frames.readSection(wordBytes, func(payload []byte) error {
+		d.ledger.deltaChecksum = binary.LittleEndian.Uint64(payload)
+		return nil
 	})
 }
 

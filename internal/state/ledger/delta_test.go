@@ -83,7 +83,7 @@ func newDeltaTest(t *testing.T, seed uint64) *deltaTest {
 	test := &deltaTest{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	test.accountCount = []uint64{3, 20, 60}[seed%3]
 	if seed%20 == 2 {
-		test.accountCount = scanLength + 100
+		test.accountCount = 8*scanLength + 100
 	}
 	test.keyCount = []uint64{4, 40, 400, 40}[seed%4]
 	funded := newFundedLedger(t, test.accountCount)
@@ -121,7 +121,8 @@ func (d *deltaTest) changeState() {
 	d.ledger.block.Timestamp = d.step
 	d.ledger.deleteExpired(d.random.IntN(int(d.keyCount)))
 	if d.random.IntN(5) == 0 {
-		d.ledger.ApplyNotice(chain.Notice{Hash: common.Hash{byte(d.step)}, Rejection: "nonce too low"})
+		// No payment has this hash.
+		d.ledger.ApplyNotice(chain.Notice{Hash: common.Hash{byte(d.step), 0xff}, Rejection: "nonce too low"})
 	}
 }
 
@@ -161,6 +162,7 @@ func (d *deltaTest) loadState() (*Ledger, uint64) {
 		}
 		seal, err := loaded.ApplyDelta(bytes.NewReader(delta.encoded))
 		require.NoError(d.t, err)
+		require.NoError(d.t, loaded.CheckDeltas())
 		height = seal.Block
 		require.Equal(d.t, d.finals[height].seal.Hash, seal.Hash)
 		requireSameState(d.t, decodeState(d.t, d.ledger.genesis, d.finals[height]), loaded)
@@ -310,6 +312,29 @@ func TestDeltaRefusesAnotherState(t *testing.T) {
 	}
 }
 
+func TestChecksumDetectsAChangeThatADeltaLacks(t *testing.T) {
+	for name, change := range map[string]func(*Ledger){
+		"nonce":  func(ledger *Ledger) { ledger.accounts.getRecord(2).Nonce++ },
+		"record": func(ledger *Ledger) { ledger.records.table.getRecord(0).Balance[3]++ },
+		"transfer": func(ledger *Ledger) {
+			ledger.accounts.getRecord(1).Balance[0]--
+			ledger.accounts.getRecord(2).Balance[0]++
+		},
+		"deletion": func(ledger *Ledger) { ledger.records.table.getRecord(0).Balance.Clear() },
+	} {
+		genesis, base, _ := newDeltaFixture(t)
+		writer := decodeState(t, genesis, base)
+		change(writer)
+		var file bytes.Buffer
+		_, err := writer.Share().WriteDelta(&file, writer.PrepareSnapshot(makeNextSeal(genesis, base.seal), 0), nil)
+		require.NoError(t, err)
+		loaded := decodeState(t, genesis, base)
+		_, err = loaded.ApplyDelta(&file)
+		require.NoError(t, err, name)
+		require.ErrorIs(t, loaded.CheckDeltas(), ErrInapplicableDelta, name)
+	}
+}
+
 func TestDeltasAreExactWhileTheWriterChangesAndReverts(t *testing.T) {
 	test := newDeltaTest(t, 2)
 	type published struct {
@@ -372,7 +397,7 @@ func FuzzApplyDelta(f *testing.F) {
 		fuzzed := bytes.NewBuffer(slices.Clone(file[:len(deltaMagic)+4]))
 		writer := deltaWriter{frames: frameWriter{writer: fuzzed}, payload: chain.MustEncodeRLP(header)}
 		require.NoError(t, writer.flushPayload())
-		for _, writer.payload = range [][]byte{changed, created, notices, keys, records} {
+		for _, writer.payload = range [][]byte{changed, created, notices, keys, records, sections[5]} {
 			require.NoError(t, writer.flushPayload())
 			require.NoError(t, writer.frames.writeAccountFrame(nil))
 		}

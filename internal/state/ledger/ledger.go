@@ -66,6 +66,8 @@ type Ledger struct {
 	revertedEnd uint64
 	// origin describes the state at version 0. No two ledgers share one, so it also identifies the ledger in a Delta.
 	origin *deltaBase
+	// deltaChecksum is the checksum of the state in the last delta that was applied.
+	deltaChecksum uint64
 	// totalSupply is the sum of all balances. Payments conserve it, so no balance can overflow.
 	totalSupply uint256.Int
 	// block is the result of the last SelectBlock.

@@ -15,14 +15,6 @@ func (r *Reader) writeRecords(frames *frameWriter, snapshot *Snapshot) error {
 	if !snapshot.header.HasRecords {
 		return nil
 	}
-	if err := r.writeLiveRecords(frames, snapshot); err != nil {
-		return err
-	}
-	return frames.writeAccountFrame(nil)
-}
-
-// writeLiveRecords writes no empty frame.
-func (r *Reader) writeLiveRecords(frames *frameWriter, snapshot *Snapshot) error {
 	stored := make([]accountRecord, min(accountsPerFrame, snapshot.recordCount))
 	for first := uint32(0); first < snapshot.recordCount; first += accountsPerFrame {
 		stored = stored[:min(accountsPerFrame, snapshot.recordCount-first)]
@@ -38,7 +30,7 @@ func (r *Reader) writeLiveRecords(frames *frameWriter, snapshot *Snapshot) error
 			return err
 		}
 	}
-	return nil
+	return frames.writeAccountFrame(nil)
 }
 
 func (w *frameWriter) writeAccountFrame(records []accountRecord) error {

@@ -47,6 +47,7 @@ func (d *deltaCheck) checkDelta(source *execution.Reader, previous *ledger.Delta
 	actual := d.loadLedger(delta.BaseBlock + d.random.Uint64N(delta.Block-delta.BaseBlock))
 	seal, err := actual.ApplyDelta(&file)
 	require.NoError(d.t, err)
+	require.NoError(d.t, actual.CheckDeltas())
 	expected := d.loadLedger(delta.Block)
 	require.Equal(d.t, maps.Collect(expected.Records()), maps.Collect(actual.Records()))
 	require.Equal(d.t, encodeWithoutRecords(d.t, expected, seal), encodeWithoutRecords(d.t, actual, seal))

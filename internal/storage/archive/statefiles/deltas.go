@@ -186,7 +186,7 @@ func (s *Files) checkNextBlock(current state) error {
 	return current.checkChild(block)
 }
 
-// applyDeltas returns the number of deltas that it has applied. After an error the ledger is unusable.
+// applyDeltas returns the number of leading deltas that may be used again. After an error the ledger is unusable.
 func (s *Files) applyDeltas(ctx context.Context, current *state, deltas []deltaFile) (appliedCount int, _ error) {
 	progress := newProgressLog(s.options.Logger)
 	for index, delta := range deltas {
@@ -205,6 +205,12 @@ func (s *Files) applyDeltas(ctx context.Context, current *state, deltas []deltaF
 		current.seal = seal
 		s.replayCost.Add(delta.cost)
 		progress.logIfDue("applying deltas", "block", seal.Block, "last_block", deltas[len(deltas)-1].height)
+	}
+	if len(deltas) > 0 {
+		// Any of them may lack a change.
+		if err := current.ledger.CheckDeltas(); err != nil {
+			return 0, err
+		}
 	}
 	return len(deltas), nil
 }

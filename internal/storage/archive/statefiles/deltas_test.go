@@ -3,7 +3,9 @@ package statefiles
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -146,6 +148,25 @@ func TestDamagedDeltaCostsOnlyAReplay(t *testing.T) {
 			restarted.saveDeltas(18).requireDeltas("0-5", "5-18")
 		})
 	}
+}
+
+func TestWrongStateChecksumCostsOnlyAReplay(t *testing.T) {
+	t.Parallel()
+	node := startDeltaNode(t, archivetest.NewChainWithSplits(t, 30), t.TempDir(), 1).saveDeltas(5, 10)
+	restarted := node.restart(1, func(directory string) {
+		path := filepath.Join(directory, node.listDeltas()[1].formatName())
+		contents, err := os.ReadFile(path)
+		require.NoError(t, err)
+		// The file ends with the frame of the state checksum and an empty one. Each frame's CRC continues the one before.
+		tail, table := contents[len(contents)-28:], crc32.MakeTable(crc32.Castagnoli)
+		tail[8]++
+		checksum := crc32.Update(binary.LittleEndian.Uint32(tail), table, tail[4:16])
+		binary.LittleEndian.PutUint32(tail[16:], checksum)
+		binary.LittleEndian.PutUint32(tail[24:], crc32.Update(checksum, table, tail[20:24]))
+		require.NoError(t, os.WriteFile(path, contents, diskio.FileMode))
+	})
+	require.Contains(t, restarted.log.String(), "the state has the checksum")
+	restarted.requireDeltas()
 }
 
 func TestDeltaDoesNotHideASnapshotOfAnotherChain(t *testing.T) {

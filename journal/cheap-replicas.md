@@ -3,7 +3,7 @@
 **Problem.** Each of twelve gateways spent 2.7 µs on every payment of the chain, held every account, and received every byte. The target was 0.7 µs per payment of another gateway,
 a gateway in 2 GiB at 100 million wallets, and broker traffic that does not grow with the gateways. Two designs were built. Both are on main.
 
-**Result.** A gateway with a ledger takes **1.3 µs, which misses the target.** A [light gateway](../docs/light-gateways.md) takes 0.27 µs.
+**Result.** A gateway with a ledger takes **1.3 µs, which misses the target** ([0.92 since](gateway-cpu-time.md)). A [light gateway](../docs/light-gateways.md) takes 0.27 µs.
 Light gateways win when clients only send, and lose when each payment comes with its reads. The devnet's default keeps all twelve ledgers.
 
 ## A. A cheaper replica

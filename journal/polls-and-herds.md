@@ -1,0 +1,30 @@
+# Polls and reconnect herds give way to payments
+
+**Problem.** The read pacer slows a connection that sends many reads at once: 100,000 status polls a second on one WebSocket left the payments at a p99 of 21 ms.
+It does nothing against thousands of connections that each send one. Their goroutines fill the run queues, and Go polls the network only when those are empty, so every step of a payment waits for a whole pass.
+Handshakes do the same. A herd's token checks also queued ahead of the first calls of paying wallets.
+
+## Design
+
+`lowPriorityQueue` keeps such work off the run queues. The holder of a turn yields to the scheduler and then passes the turn on, so work starts only as fast as the run queue empties. It has no threshold and no rate to tune, and costs one yield on an idle node.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Order | Newest first, with a timeout | In arrival order, a wallet's new TLS connection waits behind the whole herd, and nothing in a `ClientHello` tells the two apart. |
+| Refuse or delay | Delay, and refuse only after 500 ms in a backlog | A refusal over HTTP costs most of what an answer does, so a client that ignores it would get no slower. |
+| Receipt polls | Never refused | A stock client reports the refusal as the failure of its payment. |
+| Bound the polls in progress | No | Polls that wait for the history would hold the slots, and the bound would depend on the round trip to the leader. |
+| Pace subscriptions | No | A subscription follows its handshake, which is paced. |
+
+**A wrong guess** was that one wait, before the handler, would do. A poll does little before its barrier, so the queue admitted all 2,000 during one probe, and they woke together: the p99 stayed at 250 ms, and only the p50 fell, from 136 to 58.
+A poll now waits again before its response is written.
+
+## Results
+
+A gateway with two threads on two cores of a busy Xeon took 1,000 payments/s over HTTP, and a second generator offered it 60,000 polls a second on 2,000 connections. One run each.
+
+| Polls over | Payments before: p50, p99 | After | Polls unanswered or refused, before and after |
+| --- | --- | --- | --- |
+| HTTP | 60, 165 ms | 19, 86 ms | 15%, 33% |
+| WebSockets | 197, 791 ms | 15, 54 ms | 0%, 2% |
+

@@ -71,12 +71,6 @@ func (s *session) authenticate(request *fasthttp.RequestCtx) {
 	s.verifyToken(s.findToken(request), s.acquireTokenSlot)
 }
 
-// authenticateHandshake is authenticate after a turn of Server.handshakes. It takes no token slot, because the first
-// calls of paying wallets would wait for those behind a whole reconnect herd.
-func (s *session) authenticateHandshake(request *fasthttp.RequestCtx) {
-	s.verifyToken(s.findToken(request), func() (release func()) { return func() {} })
-}
-
 func (s *session) findToken(request *fasthttp.RequestCtx) []byte {
 	token := access.ParseBearerToken(request.Request.Header.Peek(fasthttp.HeaderAuthorization))
 	if len(token) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/valyala/fasthttp"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 )
 
@@ -65,6 +66,7 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 	handshake, handle := normalizeHandshake(&request.Request.Header), s.httpConn
 	socket := handle.Conn
 	s.httpConn = nil
+	token := bytes.Clone(s.findToken(request))
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(buffered net.Conn) {
 		handle.isDetached.Store(true)
@@ -73,12 +75,35 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 		var received bytes.Buffer
 		_, _ = received.ReadFrom(buffered)
 		_ = socket.SetReadDeadline(time.Time{})
-		go s.completeHandshake(socket, client, handshake, bytes.Clone(received.Bytes()))
+		go s.completeHandshake(socket, client, token, handshake, bytes.Clone(received.Bytes()))
 	})
 }
 
+func newUnavailableRejection(reason string) error {
+	return ws.RejectConnectionError(ws.RejectionStatus(fasthttp.StatusServiceUnavailable), ws.RejectionReason(reason))
+}
+
+// checkHandshake waits in Server.handshakes, and returns the rejection of the handshake or nil. The connection has left
+// the HTTP server by then, so a backlog holds no header buffers.
+func (s *session) checkHandshake(token []byte) error {
+	if !s.server.handshakes.wait(maxHandshakeDelay) {
+		return newUnavailableRejection(errHandshakeBacklog.Error())
+	}
+	// With a token slot, the first calls of paying wallets would wait behind a whole reconnect herd.
+	s.verifyToken(token, func() (release func()) { return func() {} })
+	if err := s.checkToken(time.Now()); err != nil {
+		return ws.RejectConnectionError(
+			ws.RejectionStatus(fasthttp.StatusUnauthorized), ws.RejectionReason("unauthorized: "+err.Error()+"\n"),
+			ws.RejectionHeader(ws.HandshakeHeaderHTTP{fasthttp.HeaderWWWAuthenticate: {access.InvalidTokenChallenge}}))
+	}
+	if s.proxy.isRetrying && s.isBelowRequiredLevel() {
+		return newUnavailableRejection("the node is stale, cut off or stopping")
+	}
+	return nil
+}
+
 // completeHandshake answers the handshake, and starts to serve the WebSocket. socket is closed when that ends.
-func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshake, received []byte) {
+func (s *session) completeHandshake(socket net.Conn, client netip.Addr, token, handshake, received []byte) {
 	s.rates = s.server.clients.pinRates(client, nil)
 	refusal := s.server.clients.addWebSocket(s.rates)
 	if refusal == nil {
@@ -93,15 +118,17 @@ func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshak
 		s.server.clients.unpinRates(s.rates)
 		_ = socket.Close()
 	}
-	var upgrader ws.Upgrader
+	defer s.containPanic(func() { _ = socket.Close() })
+	var rejection error
 	if isAdmitted {
-		connlimit.SetIdle(socket, false)
+		rejection = s.checkHandshake(token)
 	} else {
-		upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
-			status := ws.RejectionStatus(fasthttp.StatusServiceUnavailable)
-			return nil, ws.RejectConnectionError(status, ws.RejectionReason(refusal.Message))
-		}
+		rejection = newUnavailableRejection(refusal.Message)
 	}
+	if rejection == nil {
+		connlimit.SetIdle(socket, false)
+	}
+	upgrader := ws.Upgrader{OnBeforeUpgrade: func() (ws.HandshakeHeader, error) { return nil, rejection }}
 	// Unread responses to earlier HTTP requests may have filled the socket.
 	_ = socket.SetWriteDeadline(time.Now().Add(s.server.getTimeout()))
 	_, err := upgrader.Upgrade(struct {

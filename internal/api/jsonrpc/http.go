@@ -130,20 +130,6 @@ func (s *session) serveHandshake(request *fasthttp.RequestCtx, client netip.Addr
 		refuseHTTP(request, fasthttp.StatusForbidden, "the request's origin is not in allowed_origins")
 		return
 	}
-	if !s.server.handshakes.wait(maxHandshakeDelay) {
-		refuseHTTP(request, fasthttp.StatusServiceUnavailable, errHandshakeBacklog.Error())
-		return
-	}
-	s.authenticateHandshake(request)
-	if err := s.checkToken(time.Now()); err != nil {
-		refuseHTTP(request, fasthttp.StatusUnauthorized, "unauthorized: "+err.Error())
-		setUnauthorizedStatus(request)
-		return
-	}
-	if s.proxy.isRetrying && s.isBelowRequiredLevel() {
-		refuseHTTP(request, fasthttp.StatusServiceUnavailable, "the node is stale, cut off or stopping")
-		return
-	}
 	s.upgradeConnection(request, client)
 }
 

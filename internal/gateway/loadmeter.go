@@ -8,12 +8,13 @@ import (
 
 const (
 	loadSamplePeriod = 20 * time.Millisecond
-	// smoothingTime is the time constant of the rates.
-	smoothingTime = 200 * time.Millisecond
+	// demandSmoothingTime is the time constant of loadMeter.demand, and smoothingTime that of the other rates.
+	demandSmoothingTime = 50 * time.Millisecond
+	smoothingTime       = 200 * time.Millisecond
 	// The earlier arrival rate is one or two earlierSamplePeriod old.
 	earlierSamplePeriod = time.Second
 	// In a surge, minSurgeRatio times as many payments arrive as are served, for minSurgeDuration.
-	minSurgeRatio    = 1.5
+	minSurgeRatio    = 1.25
 	minSurgeDuration = 150 * time.Millisecond
 	// A load above maxSurgeGrowth times the earlier one meets cold nodes, whose first rate is not their capacity.
 	maxSurgeGrowth = 20
@@ -26,8 +27,8 @@ type smoothedRate struct {
 	count uint64
 }
 
-func (r *smoothedRate) takeSample(elapsed time.Duration) {
-	weight := min(elapsed.Seconds()/smoothingTime.Seconds(), 1)
+func (r *smoothedRate) takeSample(elapsed, timeConstant time.Duration) {
+	weight := min(elapsed.Seconds()/timeConstant.Seconds(), 1)
 	r.perSecond += weight * (float64(r.count)/elapsed.Seconds() - r.perSecond)
 	r.count = 0
 }
@@ -37,6 +38,9 @@ type loadMeter struct {
 	// arrivals counts the new payments, service those that have left the queues on the way to the leader, and parking
 	// those that the leader has then parked.
 	arrivals, service, parking smoothedRate
+	// demand is arrivals without their pauses. A stall of the gateway or of its clients postpones postponedCount payments.
+	demand         smoothedRate
+	postponedCount float64
 	// passedCount is admissionWindow.passedCount at sampledAt.
 	sampledAt   monotime.Time
 	passedCount uint64
@@ -55,10 +59,10 @@ func (m *loadMeter) trySample(now monotime.Time, passedCount uint64) bool {
 	}
 	// The count starts again with the probes.
 	m.service.count = passedCount - min(m.passedCount, passedCount)
-	hasArrivals := m.arrivals.count > 0
-	m.arrivals.takeSample(elapsed)
-	m.service.takeSample(elapsed)
-	m.parking.takeSample(elapsed)
+	m.sampleDemand(elapsed)
+	m.arrivals.takeSample(elapsed, smoothingTime)
+	m.service.takeSample(elapsed, smoothingTime)
+	m.parking.takeSample(elapsed, smoothingTime)
 	m.sampledAt = now
 	m.passedCount = passedCount
 	if now-m.earlierSampledAt >= earlierSamplePeriod {
@@ -67,15 +71,25 @@ func (m *loadMeter) trySample(now monotime.Time, passedCount uint64) bool {
 		m.earlierSampledAt = now
 	}
 	// A stall lowers the service below the earlier load, and a burst ends sooner.
-	arrivalRate, serviceRate := m.arrivals.perSecond, m.service.perSecond
-	isServing := serviceRate >= m.earlierRate && arrivalRate < maxSurgeGrowth*m.earlierRate
+	demandRate, serviceRate := m.demand.perSecond, m.service.perSecond
+	isServing := serviceRate >= m.earlierRate && m.arrivals.perSecond < maxSurgeGrowth*m.earlierRate
 	switch {
-	case !hasArrivals || !isServing || arrivalRate < minSurgeRatio*serviceRate:
+	case !isServing || demandRate < minSurgeRatio*serviceRate:
 		m.surgeSince = 0
 	case m.surgeSince == 0:
 		m.surgeSince = now
 	}
 	return true
+}
+
+// sampleDemand precedes the sample of the arrivals.
+func (m *loadMeter) sampleDemand(elapsed time.Duration) {
+	arrivedCount := float64(m.arrivals.count)
+	missingCount := m.earlierRate*elapsed.Seconds() - arrivedCount
+	postponedCount := min(max(m.postponedCount+missingCount, 0), m.earlierRate*maxHoldTime.Seconds())
+	m.demand.count = uint64(max(arrivedCount+postponedCount-m.postponedCount, 0))
+	m.postponedCount = postponedCount
+	m.demand.takeSample(elapsed, demandSmoothingTime)
 }
 
 // isSurge reports whether the load has risen far above what working producers serve.

@@ -14,15 +14,16 @@ const (
 	// arrivalQueueTime of the arrivals. The second term, at most maxArrivalQueueTime of the service, makes all
 	// gateways converge on the same share of their arrivals.
 	correctionTime      = 150 * time.Millisecond
-	sheddingQueueTime   = 20 * time.Millisecond
+	sheddingQueueTime   = 35 * time.Millisecond
 	arrivalQueueTime    = 10 * time.Millisecond
 	maxArrivalQueueTime = 90 * time.Millisecond
 	// Every payment is refused while the queues hold maxSheddingQueueTime of the service, and maxPeakQueueTime of its peak.
 	maxSheddingQueueTime = 160 * time.Millisecond
 	maxPeakQueueTime     = 100 * time.Millisecond
 	// Empty queues hide the capacity, so each such sample adds these shares of both rates to the estimate of the service.
-	idleServiceGrowth = 0.1
-	idleArrivalGrowth = 0.03
+	maxIdleBacklogTime = routeProbePeriod / 4
+	idleServiceGrowth  = 0.1
+	idleArrivalGrowth  = 0.03
 	// The sample of nonces covers nonceSampleTime, or more at a low rate.
 	nonceSampleCount = 1024
 	nonceSampleTime  = 50 * time.Millisecond
@@ -88,7 +89,7 @@ func (s *shedder) tryAdmit(nonce, inFlightCount uint64) bool {
 
 // updateThreshold follows each sample of load while the gateway sheds.
 func (s *shedder) updateThreshold(now monotime.Time, load *loadMeter, window *admissionWindow) {
-	if s.admittedShare < 1 && window.getBacklogTime(now) <= routeProbePeriod {
+	if s.admittedShare < 1 && window.getBacklogTime(now) <= maxIdleBacklogTime {
 		load.service.perSecond += idleServiceGrowth*load.service.perSecond + idleArrivalGrowth*load.arrivals.perSecond
 	}
 	// A payment counts as in flight until the answer to the next probe.

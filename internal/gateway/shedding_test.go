@@ -156,25 +156,23 @@ func TestFloodOfNewAccountsStarvesNoOldAccount(t *testing.T) {
 
 func TestOnlyARisenLoadOnWorkingProducersIsASurge(t *testing.T) {
 	// A phase has rates in thousands per second.
-	type phase struct {
-		arrivalRate, serviceRate int
-		duration                 time.Duration
-	}
-	steady := phase{10, 10, 3 * time.Second}
+	type phase struct{ arrivalRate, serviceRate, milliseconds int }
+	steady := phase{10, 10, 3000}
 	for name, test := range map[string]struct {
 		phases  []phase
 		isSurge bool
 	}{
-		"twice the capacity":       {[]phase{steady, {60, 30, 400 * time.Millisecond}}, true},
-		"a stall":                  {[]phase{steady, {10, 0, 800 * time.Millisecond}, {10, 30, 400 * time.Millisecond}}, false},
-		"slow producers":           {[]phase{steady, {10, 5, 800 * time.Millisecond}}, false},
-		"a stall and a lost peer":  {[]phase{steady, {20, 0, 400 * time.Millisecond}, {20, 30, time.Second}}, false},
-		"a burst":                  {[]phase{steady, {180, 30, 100 * time.Millisecond}, {0, 30, time.Second}}, false},
-		"a load on cold producers": {[]phase{{0, 0, 3 * time.Second}, {60, 30, 800 * time.Millisecond}}, false},
+		"twice the capacity":       {[]phase{steady, {60, 30, 400}}, true},
+		"a stall":                  {[]phase{steady, {10, 0, 800}, {10, 30, 400}}, false},
+		"slow producers":           {[]phase{steady, {10, 5, 800}}, false},
+		"a stall and a lost peer":  {[]phase{steady, {20, 0, 400}, {20, 30, 1000}}, false},
+		"a stall of the gateway":   {[]phase{steady, {0, 0, 700}, {20, 12, 700}, {10, 12, 1000}}, false},
+		"a burst":                  {[]phase{steady, {400, 30, 40}, {10, 30, 1000}}, false},
+		"a load on cold producers": {[]phase{{0, 0, 3000}, {60, 30, 800}}, false},
 	} {
 		meter, now, passedCount, isSurge := new(loadMeter), monotime.Origin, uint64(0), false
 		for _, next := range test.phases {
-			for end := now + next.duration; now < end; now += loadSamplePeriod {
+			for end := now + time.Duration(next.milliseconds)*time.Millisecond; now < end; now += loadSamplePeriod {
 				meter.arrivals.count = uint64(next.arrivalRate) * uint64(loadSamplePeriod.Milliseconds())
 				passedCount += uint64(next.serviceRate) * uint64(loadSamplePeriod.Milliseconds())
 				meter.trySample(now, passedCount)

@@ -253,16 +253,20 @@ func (t *tracker) displaceFrom(now monotime.Time, first chain.Slot) {
 // recoverReleased tracks the payments of batch that came from this process again, and appends them to displaced.
 func (t *tracker) recoverReleased(now monotime.Time, batch releasedBatch, displaced []*payment) []*payment {
 	order, records := batch.firstOrder, batch.Records()
-	for row, hash := range records.Hashes() {
-		if records.GetOrigin(row) != t.origin || t.byHash[hash] != nil {
+	for row := range records.Len() {
+		if records.GetOrigin(row) != t.origin {
+			continue
+		}
+		content := new(chain.Payment)
+		records.Decode(row, content)
+		if t.byHash[content.Hash] != nil {
 			continue
 		}
 		p := &payment{
-			Payment: new(chain.Payment), stage: stageDone, order: order, knownOrigin: t.origin,
+			Payment: content, stage: stageDone, order: order, knownOrigin: t.origin,
 			slot:       chain.Slot{Block: batch.Block, Index: records.GetIndex(row)},
 			isAccepted: true, wasStored: true, hasOriginal: true,
 		}
-		records.Decode(row, p.Payment)
 		t.insertPayment(p)
 		t.setStage(now, p, stageDisplaced)
 		displaced = append(displaced, p)

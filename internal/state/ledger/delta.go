@@ -8,6 +8,7 @@ import (
 	"math"
 	"runtime"
 	"sort"
+	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
@@ -141,7 +142,7 @@ type deltaWriter struct {
 	frames   frameWriter
 	// payload is the part of the next frame so far.
 	payload []byte
-	// stateChecksum is the sum of sumChecksums over the scans so far.
+	// stateChecksum is the sum of loadChecksum over the scans so far.
 	stateChecksum uint64
 }
 
@@ -193,15 +194,15 @@ func (w *deltaWriter) writeChangedAccounts() error {
 		addresses, nextIndex = addresses[:0], 0
 		return w.flushPayload()
 	}
-	err := w.scanTable(0, uint32(w.header.Target.AccountCount), func(scanned *scannedRange) error {
-		for offset := range scanned.records {
-			record, index := &scanned.records[offset], scanned.first+uint32(offset)
-			if !scanned.mayHaveChanged(record) || uint64(index) >= w.header.Base.AccountCount {
-				continue
+	err := w.scanTable(0, uint32(w.header.Target.AccountCount), false, func(changed []indexedRecord) error {
+		for offset := range changed {
+			record := &changed[offset]
+			if uint64(record.index) >= w.header.Base.AccountCount {
+				break
 			}
-			w.payload = appendCompactAccount(w.payload, index-nextIndex, &record.Account)
+			w.payload = appendCompactAccount(w.payload, record.index-nextIndex, &record.Account)
 			addresses = append(addresses, record.address[:]...)
-			nextIndex = index + 1
+			nextIndex = record.index + 1
 		}
 		if len(w.payload) < framePayloadBytes {
 			return nil
@@ -244,10 +245,9 @@ func (w *deltaWriter) writeDeletedKeys() error {
 }
 
 func (w *deltaWriter) writeChangedRecords() error {
-	err := w.scanTable(recordFlag, w.snapshot.recordCount, func(scanned *scannedRange) error {
-		for offset := range scanned.records {
-			record := &scanned.records[offset]
-			if !record.Balance.IsZero() && (w.header.ReplacesRecords || scanned.mayHaveChanged(record)) {
+	err := w.scanTable(recordFlag, w.snapshot.recordCount, w.header.ReplacesRecords, func(changed []indexedRecord) error {
+		for offset := range changed {
+			if record := &changed[offset]; !record.Balance.IsZero() {
 				w.payload = AppendAccount(w.payload, &record.address, &record.Account)
 			}
 		}
@@ -268,44 +268,85 @@ func (w *deltaWriter) writeStateChecksum() error {
 	return w.flushPayload()
 }
 
-// scannedRange has the values of consecutive accounts or records at the version of a delta.
-type scannedRange struct {
-	first   uint32
-	records []accountRecord
-	// The changes after the base have the positionCount positions from since on.
-	since         Version
-	positionCount uint64
+type indexedRecord struct {
+	accountRecord
+	index uint32
 }
 
-func (s *scannedRange) mayHaveChanged(record *accountRecord) bool {
-	return uint64(record.newestUndo-uint32(s.since)) < s.positionCount
-}
-
-// scanTable passes on the first count accounts or records in order, and adds them to stateChecksum.
-func (w *deltaWriter) scanTable(flag, count uint32, handleRange func(*scannedRange) error) error {
-	scanned := &scannedRange{records: make([]accountRecord, min(scanLength, count)), since: w.since}
-	findFirst := func(*accountTable) (uint32, bool) { return scanned.first, true }
-	for ; scanned.first < count; scanned.first += scanLength {
-		scanned.records = scanned.records[:min(scanLength, count-scanned.first)]
-		if !w.reader.readRecords(scanned.records, flag, w.snapshot.at, findFirst) {
+// scanTable adds the first count accounts or records to stateChecksum. It passes on, in order, those that may have
+// changed since the base, or all if includesAll is set.
+func (w *deltaWriter) scanTable(flag, count uint32, includesAll bool, handleChanged func([]indexedRecord) error) error {
+	scan := &tableScan{reader: w.reader, flag: flag, since: w.since, at: w.snapshot.at, includesAll: includesAll}
+	for first := uint32(0); first < count; first += scanLength {
+		checksum, isReadable := scan.readRange(first, min(scanLength, count-first))
+		if !isReadable {
 			return fmt.Errorf("%w: version %d was released at index %d of %d",
-				ErrVersionUnavailable, w.snapshot.at, scanned.first, count)
+				ErrVersionUnavailable, w.snapshot.at, first, count)
 		}
-		// The end is loaded after the positions, so it exceeds each of them.
-		scanned.positionCount = w.reader.loadGreatestEnd() - uint64(w.since)
-		w.stateChecksum += sumChecksums(scanned.records, flag)
-		if err := handleRange(scanned); err != nil {
+		w.stateChecksum += checksum
+		if err := handleChanged(scan.changed); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// loadGreatestEnd returns the greatest end that the journal has had.
-func (r *Reader) loadGreatestEnd() uint64 {
+// tableScan has the arguments and the buffers of one scanTable.
+type tableScan struct {
+	reader      *Reader
+	flag        uint32
+	since, at   Version
+	includesAll bool
+	positions   [scanLength]uint32
+	checksums   [scanLength]uint64
+	changed     []indexedRecord
+}
+
+// readRange sets changed, and returns the sum of the checksums of count accounts from first on, which lie in one page.
+// Unlike Reader.readRecords, it copies only those that may have changed.
+func (s *tableScan) readRange(first, count uint32) (sum uint64, isReadable bool) {
+	s.reader.activeCount.Add(1)
+	defer s.reader.activeCount.Add(-1)
 	for ; ; runtime.Gosched() {
-		if tables := r.tables.Load(); tables != nil {
-			return max(tables.journalEnd.Load(), tables.revertedEnd)
+		tables := s.reader.tables.Load()
+		if tables == nil {
+			continue
 		}
+		sum = s.loadRange(tables, first, count)
+		journal, isCurrent := s.reader.loadJournal(tables)
+		if !isCurrent {
+			continue
+		}
+		if !journal.containsVersion(s.at) {
+			return 0, false
+		}
+		for offset := range s.changed {
+			record := &s.changed[offset]
+			journal.restoreRecord(record.index|s.flag, &record.accountRecord, s.at)
+			sum += record.loadChecksum(s.flag)
+		}
+		return sum, true
 	}
+}
+
+// loadRange copies the records that may have changed, and returns the sum of the checksums of the others.
+func (s *tableScan) loadRange(tables *sharedTables, first, count uint32) (sum uint64) {
+	stored := tables.getTable(s.flag).pages[first/recordsPerPage].elements[first%recordsPerPage:][:count]
+	for offset := range stored {
+		// As Reader explains, the position is loaded after the value.
+		s.checksums[offset] = stored[offset].loadChecksum(s.flag)
+		s.positions[offset] = atomic.LoadUint32(&stored[offset].newestUndo)
+	}
+	// The end is loaded after the positions, so it exceeds each of them.
+	positionCount := max(tables.journalEnd.Load(), tables.revertedEnd) - uint64(s.since)
+	s.changed = s.changed[:0]
+	for offset, position := range s.positions[:count] {
+		if !s.includesAll && uint64(position-uint32(s.since)) >= positionCount {
+			sum += s.checksums[offset]
+			continue
+		}
+		s.changed = append(s.changed, indexedRecord{index: first + uint32(offset)})
+		stored[offset].loadShared(&s.changed[len(s.changed)-1].accountRecord)
+	}
+	return sum
 }

@@ -1,39 +1,35 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"runtime"
 	"sync/atomic"
 )
 
-// checksumMultiplier is 2^64 divided by the golden ratio.
-const checksumMultiplier = 0x9e3779b97f4a7c15
+// checksumStep is 2^64 divided by the golden ratio. Its multiples distinguish the words of a record.
+const checksumStep = 0x9e3779b97f4a7c15
 
-func mixWord(checksum, word uint64) uint64 {
-	high, low := bits.Mul64(checksum^word, checksumMultiplier)
+// mixWords returns the XOR of the halves of a product. first and second are the words number and number+1.
+func mixWords(number, first, second uint64) uint64 {
+	high, low := bits.Mul64(first+number*checksumStep, second+(number+1)*checksumStep)
 	return high ^ low
 }
 
-// sumChecksums returns the sum of the checksums of accounts, or with recordFlag of the records that are not deleted.
-// It detects a bug, and no forgery.
-func sumChecksums(records []accountRecord, flag uint32) (sum uint64) {
-	for index := range records {
-		record := &records[index]
-		if flag == recordFlag && record.Balance.IsZero() {
-			continue
-		}
-		checksum := mixWord(checksumMultiplier, binary.LittleEndian.Uint64(record.address[:]))
-		checksum = mixWord(checksum, binary.LittleEndian.Uint64(record.address[wordBytes:]))
-		checksum = mixWord(checksum, uint64(binary.LittleEndian.Uint32(record.address[2*wordBytes:])))
-		checksum = mixWord(checksum, record.Nonce)
-		for _, word := range &record.Balance {
-			checksum = mixWord(checksum, word)
-		}
-		sum += checksum
+// loadChecksum returns the checksum of an account, or with recordFlag of a record, which is 0 if that is deleted. It
+// detects a bug, and no forgery. Like loadShared, it may run beside the writer.
+func (a *accountRecord) loadChecksum(flag uint32) uint64 {
+	word1, word2 := atomic.LoadUint64(&a.Balance[0]), atomic.LoadUint64(&a.Balance[1])
+	word3, word4 := atomic.LoadUint64(&a.Balance[2]), atomic.LoadUint64(&a.Balance[3])
+	if flag == recordFlag && word1|word2|word3|word4 == 0 {
+		return 0
 	}
-	return sum
+	address := a.getAddressWords()
+	word6 := uint64(atomic.LoadUint32(&address[0])) | uint64(atomic.LoadUint32(&address[1]))<<32
+	word7 := uint64(atomic.LoadUint32(&address[2])) | uint64(atomic.LoadUint32(&address[3]))<<32
+	word5, word8 := atomic.LoadUint64(&a.Nonce), uint64(atomic.LoadUint32(&address[4]))
+	return mixWords(9,
+		mixWords(1, word1, word2)^mixWords(3, word3, word4), mixWords(5, word5, word6)^mixWords(7, word7, word8))
 }
 
 // CheckDeltas follows the last ApplyDelta. It reads the whole ledger on all cores, and fails unless each account and
@@ -43,7 +39,12 @@ func (l *Ledger) CheckDeltas() error {
 	var sum atomic.Uint64
 	for flag, table := range map[uint32]*accountTable{0: &l.accounts, recordFlag: &l.records.table.accountTable} {
 		runInParallel(int(table.count), int(recordsPerPage), func(first, end int) {
-			sum.Add(sumChecksums(table.pages[first/int(recordsPerPage)].elements[:end-first], flag))
+			var pageSum uint64
+			page := table.pages[first/int(recordsPerPage)].elements[:end-first]
+			for offset := range page {
+				pageSum += page[offset].loadChecksum(flag)
+			}
+			sum.Add(pageSum)
 		})
 	}
 	if sum.Load() != l.deltaChecksum {

@@ -418,3 +418,16 @@ func TestCompactAccountKeepsEveryBalanceLength(t *testing.T) {
 		require.Equal(t, []any{uint64(bitCount), len(encoded), expected}, []any{skippedCount, byteCount, actual})
 	}
 }
+
+// BenchmarkDeltaScan writes a delta without changes.
+func BenchmarkDeltaScan(b *testing.B) {
+	const accountCount = 4 << 20
+	funded := newFundedLedger(b, accountCount)
+	base := encodeState(b, funded, makeSealOfVersion2(funded))
+	ledger := decodeState(b, funded.genesis, base)
+	for b.Loop() {
+		_, err := ledger.Share().WriteDelta(io.Discard, ledger.PrepareSnapshot(base.seal, 0), nil)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*accountCount), "ns/account")
+}

@@ -70,7 +70,7 @@ type admissionWindow struct {
 	// its value at peakSampledAt, and earlierPeakRate the sample before that, or 0.
 	peakRate, sampledPeakRate, earlierPeakRate float64
 	peakSampledAt                              monotime.Time
-	// transitTime is the least time of an answer outside the queues. recentTransitTime is the least since transitSampledAt.
+	// transitTime is the least time of an answer outside the queues, and recentTransitTime that since transitSampledAt.
 	transitTime, recentTransitTime time.Duration
 	transitSampledAt               monotime.Time
 	// passed holds passedCount at the first answer of recent rounds, up to passedRound. The newest is last.

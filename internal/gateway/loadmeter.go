@@ -38,7 +38,7 @@ type loadMeter struct {
 	// arrivals counts the new payments, service those that have left the queues on the way to the leader, and parking
 	// those that the leader has then parked.
 	arrivals, service, parking smoothedRate
-	// demand is arrivals without their pauses. A stall of the gateway or of its clients postpones postponedCount payments.
+	// demand is arrivals without their pauses. A stall of the gateway or its clients has put off postponedCount.
 	demand         smoothedRate
 	postponedCount float64
 	// passedCount is admissionWindow.passedCount at sampledAt.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 	relapseDuration = 2 * time.Second
 	relapseHoldTime = 100 * time.Millisecond
 	// returnedHoldTime is the time that the leader gets to make room for a payment that its parking table has returned.
-	returnedHoldTime = 100 * time.Millisecond
+	returnedHoldTime = 250 * time.Millisecond
 	// sheddingBytes is the memory of the unsequenced payments from which a backlog counts as a lasting overload.
 	sheddingBytes = maxUnsequencedBytes * 3 / 4
 )
@@ -34,7 +33,7 @@ const (
 //     new payment on arrival, as the shedder decides, until it has refused none for limitDuration.
 //
 // Invariants: a payment that the view holds, or has held as accepted, is never refused, and nor is one that this
-// gateway has forwarded. Payments leave in arrival order.
+// gateway has forwarded. New payments leave in arrival order.
 type admissionControl struct {
 	*localNode
 	upstream *upstream
@@ -117,7 +116,7 @@ func (a *admissionControl) selectFirstStage(now monotime.Time, nonce uint64) sta
 	a.shedder.recordArrival(a.load.arrivals.count, nonce)
 	a.load.arrivals.count++
 	if now >= a.sheddingUntil {
-		if a.tracker.heldCount == 0 && a.tryEnterWindow(now) {
+		if len(a.tracker.held) == 0 && a.tryEnterWindow(now) {
 			return stageQueued
 		}
 		return stageHeld
@@ -168,13 +167,7 @@ func (a *admissionControl) tryEnterWindow(now monotime.Time) (hasRoom bool) {
 func (a *admissionControl) releaseHeld(now monotime.Time) {
 	t := a.tracker
 	a.measureLoad(now)
-	if now < t.returnedUntil {
-		return
-	}
-	if t.returnedUntil != 0 {
-		t.returnedUntil = 0
-		slices.SortFunc(t.held, func(left, right *payment) int { return cmp.Compare(left.order, right.order) })
-	}
+	t.releaseReturned(now)
 	for len(t.held) > 0 && (t.held[0].stage != stageHeld || a.tryEnterWindow(now)) {
 		p := takeFirst(&t.held)
 		if p.stage == stageHeld {
@@ -208,7 +201,7 @@ func (a *admissionControl) isOverloadLasting(now monotime.Time) bool {
 	if now < a.sheddingUntil+relapseDuration {
 		holdTime = relapseHoldTime
 	}
-	isLongSurge := a.load.isSurge(now) && float64(t.heldCount) >= a.load.countServed(maxSurgeHoldTime)
+	isLongSurge := a.load.isSurge(now) && float64(len(t.held)) >= a.load.countServed(maxSurgeHoldTime)
 	return isLongSurge || now-t.held[0].changedAt >= holdTime || t.outsideBytes >= sheddingBytes
 }
 
@@ -237,9 +230,18 @@ func (t *tracker) tryHoldReturned(now monotime.Time, p *payment) bool {
 	p.refusal = nil
 	p.forwardedAt = 0
 	p.wasReturned = true
-	t.returnedUntil = cmp.Or(t.returnedUntil, now+returnedHoldTime)
 	t.setStage(now, p, stageHeld)
 	return true
+}
+
+// releaseReturned queues the payments of tryHoldReturned that have waited returnedHoldTime.
+func (t *tracker) releaseReturned(now monotime.Time) {
+	for len(t.returned) > 0 && (t.returned[0].stage != stageHeld || now-t.returned[0].changedAt >= returnedHoldTime) {
+		p := takeFirst(&t.returned)
+		if p.stage == stageHeld {
+			t.setStage(now, p, stageQueued)
+		}
+	}
 }
 
 // isOverloaded reports whether the leader is overloaded, or all followers, which share its signature checks.

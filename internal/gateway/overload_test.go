@@ -44,7 +44,7 @@ func TestReportedOverloadHoldsPaymentsAtTheGateway(t *testing.T) {
 	} {
 		machine, now := newProbedMachine(test.isOverloaded), monotime.Origin
 		machine.Submit(now+test.reportAge, &chainview.Submission{Payment: &chain.Payment{Hash: common.Hash{1}}, Timeout: time.Second})
-		require.Equal(t, test.isHeld, machine.tracker.heldCount == 1, name)
+		require.Equal(t, test.isHeld, len(machine.tracker.held) == 1, name)
 	}
 }
 
@@ -128,7 +128,7 @@ func TestBacklogIsHeldInOrderAndNotRefused(t *testing.T) {
 	require.Empty(t, g.submit(t, 1))
 	require.Equal(t, listNonces(0, limitedWindowCount+5), g.listQueuedNonces(), "the new payment overtakes none")
 
-	for g.tracker.heldCount > 0 {
+	for len(g.tracker.held) > 0 {
 		g.pass(1)
 	}
 	require.Equal(t, listNonces(0, 101), g.listQueuedNonces())

@@ -42,7 +42,7 @@ func (p *payment) isParked(now monotime.Time) bool {
 // refuseShorterCalls gives a nonce gap to each call whose wait has ended while p stays parked for another call.
 // The leader sends no refusal for such a call, so the verdict is from the view, once a live leader has vouched for it since.
 func (t *tracker) refuseShorterCalls(now monotime.Time, p *payment) {
-	if p.isAccepted || !p.isParked(now) || !p.UsesAccountNonce() {
+	if len(p.waiters) < 2 || p.isAccepted || !p.isParked(now) || !p.UsesAccountNonce() {
 		return
 	}
 	var latestDeadline monotime.Time

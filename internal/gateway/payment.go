@@ -176,10 +176,8 @@ type tracker struct {
 	byHash map[common.Hash]*payment
 	// active holds the payments that have a timer running. A scan that spans steps leaves nil elements in it.
 	active []*payment
-	// heldCount is the number of payments of stageHeld.
-	heldCount int
-	// returnedUntil is 0, or the time until which a payment of tryHoldReturned keeps all held payments from leaving.
-	returnedUntil monotime.Time
+	// returned holds the payments of stageHeld that a full parking table has returned. In held they would delay others.
+	returned []*payment
 	// held, queued, refused, lookups and displaced hold the payments of those stages.
 	held, queued, refused, lookups, displaced []*payment
 	// confirming holds the payments of stageInChain that have waiters, and awaitingFinality the others.
@@ -342,9 +340,6 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	if next > stageSent {
 		p.suspicionCount = 0
 	}
-	if p.stage == stageHeld {
-		t.heldCount--
-	}
 	if p.stage == stageBuffered {
 		t.large.removeBuffered(p)
 	}
@@ -358,8 +353,11 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	t.countOutside(p, 1)
 	switch next {
 	case stageHeld:
-		t.heldCount++
-		t.held = append(t.held, p)
+		if p.wasReturned {
+			t.returned = append(t.returned, p)
+		} else {
+			t.held = append(t.held, p)
+		}
 		t.activateTimers(p)
 	case stageBuffered:
 		t.large.addBuffered(p)

@@ -17,10 +17,10 @@ const (
 	sheddingQueueTime   = 35 * time.Millisecond
 	arrivalQueueTime    = 10 * time.Millisecond
 	maxArrivalQueueTime = 90 * time.Millisecond
-	// Every payment is refused while the queues hold maxSheddingQueueTime of the service, and maxPeakQueueTime of its peak.
+	// All are refused while the queues hold maxSheddingQueueTime of the service, and maxPeakQueueTime of its peak.
 	maxSheddingQueueTime = 160 * time.Millisecond
 	maxPeakQueueTime     = 100 * time.Millisecond
-	// Empty queues hide the capacity, so each such sample adds these shares of both rates to the estimate of the service.
+	// Empty queues hide the capacity, so each such sample adds these shares of both rates to the service.
 	maxIdleBacklogTime = routeProbePeriod / 4
 	idleServiceGrowth  = 0.1
 	idleArrivalGrowth  = 0.03

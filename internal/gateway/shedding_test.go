@@ -194,6 +194,8 @@ func TestFullParkingTableReturnsAPaymentOnce(t *testing.T) {
 	}
 	g.submitIDs(id)
 	returnPayment()
+	g.submitIDs(paymentID{2, 0})
+	require.Equal(t, []paymentID{{2, 0}}, g.takeQueuedIDs(), "another payment does not wait for it")
 	require.Empty(t, g.runFor(returnedHoldTime))
 	returnPayment()
 	require.ErrorIs(t, g.runFor(stepPeriod)[id], chainview.ErrUnavailable)

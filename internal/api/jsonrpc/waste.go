@@ -10,7 +10,7 @@ import (
 // on, so a session pays for it later. The limit is shared, and so holds for a flood over any number of connections.
 // A useful payment cancels a wasted one, which spares a connection that carries many clients.
 const (
-	// freeWasteCount is the excess of wasted calls that a session may have without a pause. It pays for at most maxWasteCount.
+	// A session pauses at an excess of wasted calls above freeWasteCount, and pays for at most maxWasteCount.
 	freeWasteCount = 32
 	maxWasteCount  = 1024
 	// wastePerCoreSecond signature checks take about a tenth of a core.

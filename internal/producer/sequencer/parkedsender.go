@@ -81,7 +81,7 @@ func (s *parkedSender) getScanTime() monotime.Time {
 	return max(s.nextScanAt, s.earliestDeadline)
 }
 
-// isTimingOutWhileAdvancing reports whether a long queue is about to lose a request during whose wait the sender advanced.
+// isTimingOutWhileAdvancing reports whether a long queue has a timed-out request in whose wait the sender advanced.
 func (s *parkedSender) isTimingOutWhileAdvancing(now monotime.Time) (hasTimeout bool) {
 	if s.requests.Len() < shortQueueLength || s.executedAt == 0 || now-s.activeAt >= wire.MaxWait {
 		return false

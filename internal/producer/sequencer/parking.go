@@ -162,7 +162,9 @@ func (p *parking) account(request *Request, sign int) {
 }
 
 // resumeWhile moves the leading requests of sender that match into the inbox.
-func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destination *inbox, matches func(parkedRequest) bool) {
+func (p *parking) resumeWhile(
+	now monotime.Time, sender common.Address, destination *inbox, matches func(parkedRequest) bool,
+) {
 	parked := p.bySender[sender]
 	if parked == nil {
 		return
@@ -206,7 +208,7 @@ func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
 		parked.requests.Ascend(func(next parkedRequest) bool {
 			// A leader has judged the request, so its earlier hops were no forwarding loop.
 			next.ForwardCount = min(next.ForwardCount, 1)
-			// The next leader knows of no retention. It takes an arrival for activity, and would start a lone wait again.
+			// The next leader knows of no retention, and would take a lone request for new activity.
 			if parked.isRetained && next.isRetainable() || parked.requests.Len() == 1 {
 				next.MaxWait = monotime.ToMicroseconds(parked.getDeadline(next.Request) - next.ArrivedAt)
 			}

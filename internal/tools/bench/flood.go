@@ -59,7 +59,8 @@ func (r *run) sendFlood(loadContext context.Context) {
 	}
 	var senders sync.WaitGroup
 	for index := range connectionCount {
-		sender := &floodSender{flood: &r.flood, payments: r.flood.unfunded, answered: make(chan uint32, floodWindowCount)}
+		sender := &floodSender{flood: &r.flood, payments: r.flood.unfunded}
+		sender.answered = make(chan uint32, floodWindowCount)
 		if index < r.workload.CopyFloodCount {
 			sender.payments = [][]byte{r.plan.getSigned(0)}
 		}

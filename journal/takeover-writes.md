@@ -1,0 +1,23 @@
+# The writes of a takeover
+
+## Problem
+
+`five-two-lost` once paused preconfirmations for 639 ms, against its limit of 500 ms, on a disk that other jobs were using. On tmpfs, four runs had at most 240 ms.
+
+In that run's logs the leader and its successor stopped at a seal. The next producer opened its epoch 480 ms later, so the promises took 330 ms after the timeout of 150 ms, and the first preconfirmation 160 ms more.
+The logs have no write times, so that the disk took those 330 ms is an inference. No timeout or retry lies on that path.
+
+## The serial writes
+
+| Write | Can it go? |
+| --- | --- |
+| The voters' promises | No |
+| The candidate's own promise, which waited for theirs to be on disk | **Yes.** It now starts once a quorum has promised in memory. The open still waits for all of them. |
+| The open, with the first batch | Sending it before the own promise is on disk could open one epoch twice after a crash. |
+| In a contested block, the next batch | Those payments could go into the next block at once, but would be confirmed later than they now become final. |
+| The certificate, after any write in progress | No: a client must not get a proof that a crash loses. |
+
+Simulator, writes of 20 to 40 ms, five producers, six instants of the loss, one seed each: the p99 of that second fell from 354 to 388 ms to 331 to 364 ms. With three producers it fell from 340 to 376 ms to 325 to 357 ms. With writes of 1 to 2 ms it is about 160 ms.
+So a takeover costs 150 ms and about six writes, and **a disk whose writes take 60 ms still misses the limit**.
+
+An earlier promise can lock the candidate out of the running epoch, if its voter restarts before its write. A leader of five already freed such a follower by a handover to itself. One of three now does too, which `leader_priority` needs anyway, because the preferred leader never hands over.

@@ -35,6 +35,8 @@ The bound alone was not enough. Simulator, one seed, three sites 75 ms apart eac
 - **The last 5 ms of each block became final before their certificate**, which takes one more write. A distant leader now leaves the last 8 ms to the next block.
 - **From 100 ms each way, followers showed a seal as provisional before they knew it to be final**, which hid its preconfirmations: 96%. That delay now follows the setting, up to 340 ms, which promise 1 bounds. Above a round trip of 200 ms, some payments are therefore answered as final.
 
+The first version also used the longer bound for a gateway's switch to a solo leader. With 300 ms, no view then showed a solo block for 900 ms, which broke promise 1 in one of 1,000 seeds. That timeout stays at 250 ms (`TestMaxRoundTripDoesNotDelayTheSwitchToASoloLeader`).
+
 With the default bound, a gateway's proof lapses for about 150 ms in each handover. The old leader's answers could bridge that, but that changes what promise 5 rests on, for 1% of answers that are final at the same latency. It was not built.
 
 With two sites 5 ms apart and a third at 130 ms, the near gateways have a p99 of 35 ms without any setting, because the distant producer [loses its turns](promise-42-slow-producer-keeps-its-turns.md).

@@ -23,6 +23,7 @@ Now the round trip to a quorum is part of the fitness verdict, and one ranking d
 | Only the producer's own verdict | The verdict travels over the slow link. At 750 ms each way the producer still got a turn, with a seal gap of 1.31 s. The leader now also doubts a peer that is 100 ms further away than a quorum. |
 | Deleting the slow disk as a reason | A leader with a full archive refused payments for 150 ms, until its peers took over. It was 200 ms from the verdict. A disk that the peers count as failed now ranks as resigned. |
 | The distance counts against three times the peers' delay | A peer's earlier turn with a slow disk excused a delay of 100 ms for about 10 s: seed 1,000,000,991,011. It now counts against 10 ms. |
+| A leader with a locked-out follower hands over to itself | The start of a delay causes such elections, and the slow leader of five kept the lead for over 1 s in 1 of 1,000 seeds. It now prefers a near peer. A locked-out follower's lag also made it unfit, and no longer counts. |
 | A slow leader hands over to any better rank | Two slow producers of five, near each other, passed the lead between them, because each acknowledged the other's epoch first: 3 of 100 seeds. A slow peer now gets the lead only from a resigned leader. |
 
 So two conditions remain beside the latency, as inputs of the same ranking: a failed disk, and gateways that reach only a peer. The second causes no probation, which would let the log move turns after it has recovered.

@@ -21,3 +21,5 @@ Simulator, writes of 20 to 40 ms, five producers, six instants of the loss, one 
 So a takeover costs 150 ms and about six writes, and **a disk whose writes take 60 ms still misses the limit**.
 
 An earlier promise can lock the candidate out of the running epoch, if its voter restarts before its write. A leader of five already freed such a follower by a handover to itself. One of three now does too, which `leader_priority` needs anyway, because the preferred leader never hands over.
+
+A candidate that heard the old leader again during those writes withdrew, although a quorum had promised. Nobody could then commit until the old leader stepped down, about 600 ms later. The seeds with slow links found that in 4 of 700 runs. Such a candidate now opens its epoch.

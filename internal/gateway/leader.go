@@ -31,20 +31,26 @@ func (u *upstream) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
 	return heartbeat.Live && heartbeat.Epoch >= u.replica.Committed().Epoch
 }
 
+// hasRecentLiveLeader reports whether the last answer of a live leader still keeps the view from a solo leader.
+func (u *upstream) hasRecentLiveLeader(now monotime.Time) bool {
+	return now-u.liveProbedAt < u.freshnessBound && now-u.liveAt < u.genesis.Scale(leaderSwitchTimeout)
+}
+
 // isPreferredSolo reports whether a leader without a quorum is the one to show. The choice is sticky,
 // so that two solo producers do not alternate.
 func (u *upstream) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
-	bound := u.freshnessBound
-	current := &u.viewLeader
-	if now-u.liveProbedAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < u.replica.View().Final.Block {
+	current, hasLiveLeader := &u.viewLeader, u.hasRecentLiveLeader(now)
+	if hasLiveLeader && heartbeat.Producer != current.producer || heartbeat.Final.Block < u.replica.View().Final.Block {
 		return false
 	}
 	// The last live leader only extends the committed chain, unless another leader has committed since.
-	if now-u.liveProbedAt < bound {
+	if hasLiveLeader {
 		return heartbeat.Committed == u.replica.Committed() && heartbeat.Sealed == heartbeat.Final
 	}
 	hasSteppedBack := heartbeat.Solo && u.isReachable(now, current.producer) && u.producers[current.producer].leader != current.producer
-	return heartbeat.Producer == current.producer || current.isLive || hasSteppedBack || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
+	isSilent := now-current.seenAt > u.genesis.Scale(leaderSwitchTimeout)
+	return heartbeat.Producer == current.producer || current.isLive || hasSteppedBack || isSilent ||
+		heartbeat.GetStoredHeight() > current.storedHeight+1
 }
 
 func (u *upstream) setViewLeader(now monotime.Time, heartbeat *wire.Heartbeat) {
@@ -94,7 +100,7 @@ func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
 		}
 		return u.liveProducer
 	}
-	if solo := u.viewLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.freshnessBound {
+	if solo := u.viewLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.genesis.Scale(leaderSwitchTimeout) {
 		return solo
 	}
 	return wire.NoProducer

@@ -17,6 +17,9 @@ import (
 const (
 	// silenceTimeout is the time without an answer after which a producer gets no payments.
 	silenceTimeout = 150 * time.Millisecond
+	// leaderSwitchTimeout is the silence of a leader after which the view may show a solo one. Promise 1 depends on it,
+	// so it does not grow with the freshness bound.
+	leaderSwitchTimeout = 250 * time.Millisecond
 	// maxHandoverDuration is how long after the last answer of a live leader payments wait for its successor's epoch to commit.
 	maxHandoverDuration = 2 * time.Second
 	// barrierRetryDelay is the pause after a barrier probe that proved nothing.
@@ -298,7 +301,8 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 	case u.isCurrentLiveLeader(heartbeat):
 		u.liveProducer, u.liveAt, u.liveProbedAt = heartbeat.Producer, now, max(u.liveProbedAt, sentAt)
 		u.owner.handleLiveAnswer(sentAt)
-		if bound := u.freshnessBound; now-u.liveProbedAt >= bound && !u.viewLeader.isLive && now-u.viewLeader.seenAt < bound {
+		hasSoloLeader := !u.viewLeader.isLive && now-u.viewLeader.seenAt < u.genesis.Scale(leaderSwitchTimeout)
+		if hasSoloLeader && !u.hasRecentLiveLeader(now) {
 			// The leader may have stopped since, and the solo leader answers promptly.
 			return
 		}

@@ -39,7 +39,12 @@ func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
 		return p.Status != nil && p.Status.IsOverloaded && now-p.Link.GetLastArrival() < m.timeouts.BackoffReset
 	})
 	lag := m.lag.measure(now, m.finality.Committed(), m.acceptor.Durable().Accepted)
-	if leader := m.peers.Get(m.members.GetEpochOwner(m.finality.Committed().Epoch)); leader != nil && m.IsVoter() {
+	committedEpoch := m.finality.Committed().Epoch
+	leader := m.peers.Get(m.members.GetEpochOwner(committedEpoch))
+	if m.acceptor.Promised() > committedEpoch {
+		// The producer may not accept those entries, so their age says nothing about it.
+		m.lag = replicationLag{}
+	} else if leader != nil && m.IsVoter() {
 		// Another follower may report a commit before the entry has crossed a slow link, which the succession judges.
 		observation.Delay = max(delay, lag-m.peers.Detector.EstimateTransit(&leader.Link))
 	}
@@ -101,10 +106,8 @@ func (m *Machine) getRank(now monotime.Time) tracker.Rank {
 
 // rankSuccessor returns the rank of p as the successor of this leader.
 func (m *Machine) rankSuccessor(now monotime.Time, p *tracker.Peer) tracker.Rank {
-	reference, _ := m.peers.GetQuorumValue(now, m.members.QuorumSize(), getReportedRoundTrip)
-	isDistant := getReportedRoundTrip(p)-reference > m.timeouts.MaxHandoverDetour
 	switch {
-	case p.Status.Fitness >= wire.FitnessSlow || isDistant:
+	case p.Status.Fitness >= wire.FitnessSlow || m.isDistant(now, getReportedRoundTrip(p)):
 		// Only a leader that must go gains by that handover. Slow producers would otherwise pass the lead between them
 		// before a distant, fit one has acknowledged any of their epochs.
 		return tracker.RankLastResort
@@ -113,6 +116,12 @@ func (m *Machine) rankSuccessor(now monotime.Time, p *tracker.Peer) tracker.Rank
 	default:
 		return tracker.GetRank(p.Status)
 	}
+}
+
+// isDistant reports whether a producer with that round trip to a quorum is about to find itself slow.
+func (m *Machine) isDistant(now monotime.Time, quorumRoundTrip time.Duration) bool {
+	reference, _ := m.peers.GetQuorumValue(now, m.members.QuorumSize(), getReportedRoundTrip)
+	return quorumRoundTrip-reference > m.timeouts.MaxHandoverDetour
 }
 
 // isVerdictDoubtful reports whether this leader has measured what p cannot have reported yet. A slow link delays the

@@ -16,7 +16,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 	case successor != nil:
 		m.handOver(now, successor.Index, m.describeEarlyHandover(now))
 	case m.IsLive(now) && m.election.HasLockedOutFollower(now):
-		m.handOver(now, m.index, "a follower has promised a greater epoch")
+		m.handOver(now, m.selectNextLeader(now), "a follower has promised a greater epoch")
 	case now-m.lease.GetAckTime() > m.peers.Detector.GetTimeout()+m.timeouts.StepDownGrace:
 		m.election.StepDownAfterSilence("no peer ack")
 	case !m.hasUncommittedSeal() || m.CanPipelineSeal(now):
@@ -108,10 +108,27 @@ func (m *Machine) handOver(now monotime.Time, successor uint8, reason string) {
 	m.finality.RecordVote(m.election.HandOver(now, successor, m.getKnownEpoch(), reason))
 }
 
+// selectNextLeader returns the producer for a new epoch that this leader needs anyway. That is itself, unless its links
+// have just become slow, which is a likely reason for the followers' election.
+func (m *Machine) selectNextLeader(now monotime.Time) uint8 {
+	if !m.isDistant(now, m.getQuorumRoundTrip(now)) {
+		return m.index
+	}
+	successor := m.findSuccessorBelow(now, m.index, tracker.RankLastResort)
+	if successor == nil {
+		return m.index
+	}
+	return successor.Index
+}
+
 func (m *Machine) findSuccessor(now monotime.Time, first uint8) *tracker.Peer {
+	return m.findSuccessorBelow(now, first, m.getRank(now))
+}
+
+func (m *Machine) findSuccessorBelow(now monotime.Time, first uint8, ownRank tracker.Rank) *tracker.Peer {
 	tip := election.Tip{Epoch: m.acceptor.Promised(), Block: m.head.Block}
 	getRank := func(p *tracker.Peer) tracker.Rank { return m.rankSuccessor(now, p) }
-	return m.election.FindSuccessor(now, tip, first, m.getRank(now), getRank)
+	return m.election.FindSuccessor(now, tip, first, ownRank, getRank)
 }
 
 // getNextTurnOwner returns the producer whose turn includes the block after the last seal.

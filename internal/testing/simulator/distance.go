@@ -112,6 +112,12 @@ func (c *cluster) requireRotation() {
 	delay := c.drawDuration(80*time.Millisecond, 150*time.Millisecond)
 	heal := c.addLinkFault("delay", linkFault{from: slow, to: others, isTwoWay: true, delay: delay})
 	c.runFor(maxSlowLeadDuration)
+	// The first successor may lack the greatest priority, if no other had caught up.
+	for endAt := c.now + maxSlowLeadDuration; c.violation == nil && c.now < endAt; c.runFor(monitorPeriod) {
+		if leader := c.findLeader(); leader != nil && slow.contains(leader) {
+			c.fail(CheckRotation, "%s leads with a delay of %s", leader, delay)
+		}
+	}
 	c.requireTurns(c.listPreferred(c.producers &^ slow))
 	heal()
 }

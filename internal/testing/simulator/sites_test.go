@@ -128,3 +128,18 @@ func TestRandomSeedsWithDistanceSettings(t *testing.T) {
 		})
 	}
 }
+
+// A view that waited for the freshness bound would follow the lost solo leader until after the next block.
+func TestMaxRoundTripDoesNotDelayTheSwitchToASoloLeader(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		allowVoids(parameters)
+		parameters.maxRoundTrip = 300 * millisecond
+	})
+	leader, gateway := s.findLeader(), s.drawNode(s.gateways)
+	s.applyToEach(s.producers&^s.findFollower().toSet(), (*node).stop)
+	s.waitUntil("the gateway follows the solo leader", 600*millisecond, func() bool {
+		status := gateway.follower.machine.GetStatus(gateway.readClock())
+		return status.Leader != uint8(leader.id.Index) && status.LeaderProgressAge < 50*millisecond
+	})
+}

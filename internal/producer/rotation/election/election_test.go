@@ -96,6 +96,20 @@ func TestCandidateWritesItsPromiseWhileTheVotersWriteTheirs(t *testing.T) {
 	require.Equal(t, epoch, e.acceptor.Durable().Promised)
 }
 
+func TestCandidateWithAQuorumIgnoresTheReturnOfTheOldLeader(t *testing.T) {
+	e := newTestElection(3)
+	e.Propose(e.Now, 4)
+	e.receivePromise(2, 0)
+	e.CollectPromises(e.Now, func(chain.Position) bool { return true })
+	e.Answer(1, func(status *wire.PeerStatus) {
+		status.Leader = 1
+		status.LeadingEpoch = 4
+	})
+	require.False(t, e.FollowLiveLeader(e.Now))
+	_, hasQuorum := e.collectPromises(9)
+	require.True(t, hasQuorum)
+}
+
 func TestLeaderOfThreeFindsALockedOutFollower(t *testing.T) {
 	e := newTestElection(3)
 	e.Answer(1, func(status *wire.PeerStatus) {

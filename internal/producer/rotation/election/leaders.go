@@ -26,10 +26,11 @@ func (e *Election) isKeepingUp(p *tracker.Peer) bool {
 	return !e.peers.HasSlowDisk(p) && e.timeouts.IsOnSchedule(monotime.FromMicroseconds(p.Status.SealAge))
 }
 
-// isSuperseded reports whether the epoch that p claims to lead has been followed by one that this producer leads,
-// or that another peer was handed.
+// isSuperseded reports whether the epoch that p claims to lead has been followed by one that this producer leads or
+// is about to open, or that another peer was handed. If this producer withdrew, no epoch would have a quorum.
 func (e *Election) isSuperseded(now monotime.Time, p *tracker.Peer) bool {
-	return p.Status.LeadingEpoch < e.acceptor.Promised() && (e.role == RoleLeader || e.FindCandidate(now) != nil)
+	return p.Status.LeadingEpoch < e.acceptor.Promised() &&
+		(e.role == RoleLeader || e.isAboutToOpen(now) || e.FindCandidate(now) != nil)
 }
 
 // isClaimOutdated reports whether the statuses of p may be a whole block old, while a near quorum knows no leader.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	maxRoundTripUsage   = "greatest round trip between two nodes, as a `duration` such as 150ms; for sites over 80ms apart"
-	leaderPriorityUsage = "`list` of one priority for each producer, such as 1,1,0; those with the greatest take the turns"
+	maxRoundTripUsage   = "greatest round trip between distant sites, as a `duration` such as 150ms"
+	leaderPriorityUsage = "`list` of one priority for each producer, such as 1,1,0; the greatest take turns"
 )
 
 func parseLeaderPriorities(list string) (priorities []uint64, _ error) {

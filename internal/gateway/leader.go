@@ -100,7 +100,8 @@ func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
 		}
 		return u.liveProducer
 	}
-	if solo := u.viewLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.genesis.Scale(leaderSwitchTimeout) {
+	solo, isLiveLeaderLost := u.viewLeader.producer, now-u.liveAt > u.genesis.Scale(leaderSwitchTimeout)
+	if isLiveLeaderLost && u.isReachable(now, solo) && u.producers[solo].leader == solo {
 		return solo
 	}
 	return wire.NoProducer

@@ -89,7 +89,7 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 	return err
 }
 
-// getFreshViewTimeout returns how long after its arrival a read waits for a fresh view. A barrier takes two round trips.
+// getFreshViewTimeout returns how long after its arrival a read waits for a fresh view.
 func (b *backend) getFreshViewTimeout() time.Duration {
 	proofs, _ := b.follower.proofs.Get()
 	return 2 * max(proofs.FreshnessBound, b.follower.Genesis.Scale(minViewTimeout))

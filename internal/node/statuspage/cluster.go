@@ -152,7 +152,8 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 	c := &Cluster{
 		ChainID: genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
 		TurnLength: genesis.TurnLength, BrokerQuorum: genesis.BrokerQuorum(), members: genesis.Members(),
-		ProducerCount: genesis.Members().Size(), ProgressBound: chain.Schedule{Genesis: genesis}.GetFreshnessBound(0).Seconds(),
+		ProducerCount: genesis.Members().Size(),
+		ProgressBound: chain.Schedule{Genesis: genesis}.GetFreshnessBound(0).Seconds(),
 	}
 	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways, wire.RoleVerifier: &c.Verifiers}
 	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {

@@ -29,8 +29,8 @@ const (
 	roundTripAllowance = 30 * time.Millisecond
 	// minSlowDuration is how long a producer must be slow to become unfit. One stall of 80 ms does not suffice.
 	minSlowDuration = 125 * time.Millisecond
-	// A leader under a heavy load whose mean delay exceeds minOverloadDelay reports an overload for overloadDuration, which
-	// outlasts two turns. The delay of a turn is still in the mean for up to leadAftermath.
+	// A leader under a heavy load whose mean delay exceeds minOverloadDelay reports an overload for overloadDuration,
+	// which outlasts two turns. The delay of a turn is still in the mean for up to leadAftermath.
 	minOverloadDelay = 20 * time.Millisecond
 	overloadDuration = 10 * time.Second
 	leadAftermath    = time.Second
@@ -44,14 +44,14 @@ const (
 // Monitor holds one producer's verdict on itself.
 //
 //  1. The owner reports the age of its oldest unfinished work. The monitor keeps a time-weighted mean of that delay.
-//  2. Its latency is that mean, plus the excess of its round trip to a quorum over that of its peers. A producer that is
-//     slow becomes unfit. The reference is a quorum of its peers, so a load, a disk or a distance that slows a majority
-//     alike makes none unfit.
+//  2. Its latency is that mean, plus the excess of its round trip to a quorum over that of its peers. A producer that
+//     is slow becomes unfit. The reference is a quorum of its peers, so a load, a disk or a distance that slows a
+//     majority alike makes none unfit.
 //  3. A leader has more work than a follower. So a producer goes on reporting the delay of its last turn, and a
 //     successor that is just as slow under the same load keeps the lead.
 //  4. The delay of an overload grows faster than that report. So while a peer reports an overload, the delay of a turn
 //     makes no producer unfit. An overload then costs one early handover, which shows that no producer is the cause.
-//  5. An unfit producer is fit again after a probation, which elapses only while its latency is under half of the limit.
+//  5. An unfit producer is fit again after a probation, which elapses only at a latency under half of the limit.
 type Monitor struct {
 	interval   time.Duration
 	observedAt monotime.Time
@@ -76,7 +76,8 @@ type Observation struct {
 	HasReference bool
 	// RoundTrip is that to the nearest quorum, and ReferenceRoundTrip the greatest in the nearest quorum of peers.
 	RoundTrip, ReferenceRoundTrip time.Duration
-	// IsLoadHeavy is set if the chain's load may be more than a leader can take. IsPeerOverloaded is IsOverloaded of any peer.
+	// IsLoadHeavy is set if the chain's load may be more than a leader can take.
+	// IsPeerOverloaded is IsOverloaded of any peer.
 	IsLoadHeavy, IsPeerOverloaded bool
 	IsLeading                     bool
 }

@@ -89,7 +89,7 @@ func TestOverloadCostsOneEarlyHandover(t *testing.T) {
 		leading.IsPeerOverloaded = first.IsOverloaded()
 		observeUntilChange(&second, leading, 4*time.Second)
 		if first.IsFit() || second.IsFit() != isLoadHeavy {
-			t.Errorf("heavy load %t: the first leader is fit: %t, the second: %t", isLoadHeavy, first.IsFit(), second.IsFit())
+			t.Errorf("heavy load %t: the leaders are fit: %t and %t", isLoadHeavy, first.IsFit(), second.IsFit())
 		}
 	}
 }

@@ -121,7 +121,10 @@ func (c *Client) SetProgressBound(bound time.Duration) {
 func (c *Client) ObserveGateway(now monotime.Time, node wire.NodeID) {
 	known := c.findGateway(node)
 	if known == nil {
-		known = &gateway{address: wire.Address{Node: node, Lane: wire.LaneLog}, breaker: breaker.New(c.progressBound, closingRunLength)}
+		known = &gateway{
+			address: wire.Address{Node: node, Lane: wire.LaneLog},
+			breaker: breaker.New(c.progressBound, closingRunLength),
+		}
 		c.gateways = append(c.gateways, known)
 	}
 	known.heardAt = now
@@ -258,7 +261,8 @@ func (c *Client) isHealthy(now monotime.Time, g *gateway) bool {
 	if !c.isStalled(now) {
 		return true
 	}
-	return g.breaker.GetProgressTime() > c.writer.awaitedAt && (!g.isActive || now-c.writer.activatedAt < c.progressBound)
+	return g.breaker.GetProgressTime() > c.writer.awaitedAt &&
+		(!g.isActive || now-c.writer.activatedAt < c.progressBound)
 }
 
 // compareGateways returns a negative value if first is the better gateway.

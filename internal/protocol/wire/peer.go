@@ -73,8 +73,8 @@ type PeerStatus struct {
 	Resigned bool `proto:"11"`
 	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.
 	DiskLatency Microseconds `proto:"12"`
-	// Delay is the mean wait of the sender's work, and QuorumRoundTrip its round trip to the nearest quorum. The receiver
-	// compares its own with both. See package fitness.
+	// Delay is the mean wait of the sender's work, and QuorumRoundTrip its round trip to the nearest quorum. The
+	// receiver compares its own with both. See package fitness.
 	Delay           Microseconds `proto:"13"`
 	Fitness         Fitness      `proto:"14"`
 	QuorumRoundTrip Microseconds `proto:"45"`

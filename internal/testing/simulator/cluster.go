@@ -34,7 +34,7 @@ type settings struct {
 	// hasLightGateways makes all gateways but the first light.
 	hasLightGateways bool
 	turnLength       uint64
-	// maxRoundTrip and leaderPriorities are those of the genesis. With changesDistance, the changes include both settings.
+	// maxRoundTrip and leaderPriorities are those of the genesis. With changesDistance, changes replace them.
 	maxRoundTrip     time.Duration
 	leaderPriorities []uint64
 	changesDistance  bool

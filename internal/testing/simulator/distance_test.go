@@ -113,7 +113,8 @@ func TestKnownIssueDistantProducersLeaveNoFreshViewForARead(t *testing.T) {
 		}
 		return nil
 	}
-	if err := errors.Join(findRefusedRead(100*millisecond, 0), findRefusedRead(150*millisecond, 300*millisecond)); err != nil {
+	err := errors.Join(findRefusedRead(100*millisecond, 0), findRefusedRead(150*millisecond, 300*millisecond))
+	if err != nil {
 		t.Error(err)
 	}
 	knownbug.ExpectFailure(t, "promise-38", func() error { return findRefusedRead(260*millisecond, 0) })

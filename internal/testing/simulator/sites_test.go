@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"context"
 	"runtime"
 	"testing"
 	"time"
@@ -9,7 +8,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// newSites returns a cluster in three sites. The delay between the first two is nearDelay, and that to the third farDelay.
+// newSites returns a cluster in three sites. nearDelay is between the first two, and farDelay to the third.
 func newSites(t *testing.T, nearDelay, farDelay time.Duration, adjust func(*settings)) (s scenario, sites [3]nodeSet) {
 	s = newScenario(t, 1, func(parameters *settings) {
 		parameters.gatewayCount = len(sites)
@@ -123,7 +122,7 @@ func TestRandomSeedsWithDistanceSettings(t *testing.T) {
 		if isRaceEnabled || testing.Short() {
 			seedCount = 1
 		}
-		RunSeeds(context.Background(), FirstDistanceSeed+firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
+		RunSeeds(t.Context(), FirstDistanceSeed+firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 			t.Errorf("seed %d: %v", result.Seed, result.Violation)
 		})
 	}

@@ -108,7 +108,10 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addRatio := func(name string, target *float64, measure func() float64) {
 		if target != nil {
 			ratio := measure()
-			findings = append(findings, checker.Finding{Name: name, Measured: fmt.Sprintf("%.3f", ratio), Target: fmt.Sprintf("%.3f", *target), IsMet: ratio >= *target})
+			findings = append(findings, checker.Finding{
+				Name: name, IsMet: ratio >= *target,
+				Measured: fmt.Sprintf("%.3f", ratio), Target: fmt.Sprintf("%.3f", *target),
+			})
 		}
 	}
 	addRatio("Confirmed rate in the overload over the initial rate", t.OverloadGoodput, func() float64 { return measureOverloadGoodput(history.Payments) })

@@ -37,7 +37,7 @@ With the changes up to 6814244a, that gateway's total fell from 20.4 to 17.0 µs
 - A table hashes single payments until that has cost as much as hashing all of them in lanes, and then does so once. No pattern of requests costs more than twice the old work.
 - A proof of a block in memory hashes only the groups of 64 that it needs. The cached tree keeps no reference to the block: eight of them would have retained 400 MB. A block from the history is still hashed whole, so that it is loaded once.
 - Four bytes would let a sender fill one bucket of the index cheaply. Whole hashes would cost as much to send as to compute.
-- Followers and audits compare the prefixes with the hashes that they compute anyway.
+- Whatever decodes a whole batch, such as an audit, compares the prefixes with the hashes.
 
 ## Tried or considered, and not kept
 

@@ -23,6 +23,8 @@ const (
 	// about 800,000 receipts per second.
 	maxLeafTaskCount = 4
 	minLeavesPerTask = 768
+	// effectsWorkFactor is what the logs and the bloom of a receipt multiply the work of its record by.
+	effectsWorkFactor = 3
 )
 
 // trieState is all that the root of an index trie still depends on. An index trie is the Patricia trie that
@@ -104,11 +106,17 @@ func (b *trieBuilder) extendLevel(level, count int) []common.Hash {
 	return b.Levels[level][len(b.Levels[level])-count:]
 }
 
+// estimateLeafWork returns the work of hashing the leaves of batch, in plain transfers.
+func estimateLeafWork(batch *chain.Entry) int {
+	work := batch.EstimateWork()
+	return work + (effectsWorkFactor-1)*work*len(batch.Records().ListEffectRows())/batch.CountRows()
+}
+
 // hashLeaves sets hashes to those of the leaves of the rows of batch from firstRow on.
 func (b *trieBuilder) hashLeaves(batch *chain.Entry, firstRow int, hashes []common.Hash) {
 	taskCount := 1
 	if b.isParallel {
-		taskCount = min(max(len(hashes)/minLeavesPerTask, 1), maxLeafTaskCount)
+		taskCount = min(max(estimateLeafWork(batch)/minLeavesPerTask, 1), maxLeafTaskCount)
 	}
 	runTask := func(task int) {
 		hasher, first, end := &b.hashers[task], len(hashes)*task/taskCount, len(hashes)*(task+1)/taskCount

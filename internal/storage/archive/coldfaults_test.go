@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -335,4 +336,36 @@ func TestEnvelopesAreIndexedAndServedFromTheStorage(t *testing.T) {
 	replaced := openReplacedProducer(t, final, uploadChain(t, final, true).newOptions(final, 5))
 	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
 	final.CheckReader(t, replaced, 1, 25)
+}
+
+// observedBucket calls afterGet before each Get returns.
+type observedBucket struct {
+	*faultyBucket
+	afterGet func()
+}
+
+func (b *observedBucket) Get(ctx context.Context, key string, offset, byteCount int64) (io.ReadCloser, error) {
+	defer b.afterGet()
+	return b.faultyBucket.Get(ctx, key, offset, byteCount)
+}
+
+func TestBlockThatIsUploadedDuringAReadCountsAsNoLoss(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChain(t, 30), &observedBucket{faultyBucket: newFaultyBucket(t)}
+	stopped := startProducer(t, final, Options{}).advance(30)
+	stopped.stop()
+	options := bucket.newOptions(final, 5)
+	options.Directory, options.Storage = stopped.options.Directory, coldstore.New(bucket, final.Network.Genesis)
+	cold := restoreProducer(t, final, options, StoredEntries{}).cold
+
+	// Another task finishes its upload just after the storage has answered that the object is absent.
+	bucket.afterGet = func() { cold.uploaded.add(history.Coverage{{First: 3, Last: 3}}) }
+	require.NoError(t, cold.ensureStored(t.Context(), 3, true))
+	bucket.afterGet = func() { cold.checked.add(history.Coverage{{First: 4, Last: 4}}) }
+	_, err := cold.readStoredBlock(4)
+	require.Error(t, err)
+	require.Zero(t, cold.GetStorageStatus().CorruptObjectCount)
+
+	require.NoError(t, cold.ensureStored(t.Context(), 4, true))
+	require.EqualValues(t, 1, cold.GetStorageStatus().CorruptObjectCount, "this read began after the check")
 }

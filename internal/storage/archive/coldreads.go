@@ -41,9 +41,10 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 	}
 	return readBounded(c.cache, strconv.FormatUint(number, 10), func() (*history.SingleBlock, error) {
 		isAwaited := !c.getIndexableCoverage().Merge(c.absent.get()).Covers(number, number)
+		wasChecked := c.checked.get().Covers(number, number)
 		block, err := c.storage.ReadBlock(c.ctx, number, c.verifier)
 		switch {
-		case errors.Is(err, coldstore.ErrAbsent) && c.checked.get().Covers(number, number):
+		case errors.Is(err, coldstore.ErrAbsent) && wasChecked:
 			return nil, c.storage.ReportCorruption(fmt.Errorf("block %d is lost", number))
 		case errors.Is(err, coldstore.ErrAbsent) && isAwaited:
 			return nil, fmt.Errorf("%w: block %d is not in the object storage yet", chainview.ErrUnavailable, number)

@@ -204,9 +204,11 @@ func (c *coldHistory) planReplacement(
 	ctx context.Context, own *history.SegmentCopy, hash common.Hash,
 ) (*history.SegmentCopy, error) {
 	number := own.Blocks.First
+	// Another task may upload the block during the read, so this is read first.
+	wasUploaded := c.checked.get().Merge(c.uploaded.get()).Covers(number, number)
 	stored, err := c.storage.ReadBlock(ctx, number, c.verifier)
 	switch {
-	case errors.Is(err, coldstore.ErrAbsent) && c.checked.get().Merge(c.uploaded.get()).Covers(number, number):
+	case errors.Is(err, coldstore.ErrAbsent) && wasUploaded:
 		c.options.Logger.Error("uploading a block again", "error", c.storage.ReportCorruption(err))
 		return own, nil
 	case errors.Is(err, coldstore.ErrAbsent):

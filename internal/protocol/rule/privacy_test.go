@@ -39,7 +39,7 @@ func probeBalances(t *testing.T, balance int, sender common.Address, calls []env
 	output, callError := rule.Call(c, c.getBlock(), sender, calls[0], isReadable)
 	_, sendError := c.send(sender, calls...)
 	require.Error(t, sendError, "a probe that executes leaves a trace")
-	return []string{sendError.Error(), fmt.Sprint(estimateError), fmt.Sprint(output, callError)}
+	return []string{sendError.Error(), fmt.Sprint(estimateError), fmt.Sprintf("%x, %v", output, callError)}
 }
 
 const probedAmount = 100
@@ -67,7 +67,8 @@ func TestRefusalShowsNoBalanceToWhoeverMayTakeIt(t *testing.T) {
 	} {
 		expected := probeBalances(t, probedAmount, test.sender, test.calls)
 		for _, balance := range []int{0, probedAmount - 1, 1 << 30} {
-			require.Equal(t, expected, probeBalances(t, balance, test.sender, test.calls), "%s, balance %d", name, balance)
+			actual := probeBalances(t, balance, test.sender, test.calls)
+			require.Equal(t, expected, actual, "%s, balance %d", name, balance)
 		}
 	}
 }

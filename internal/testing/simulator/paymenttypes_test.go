@@ -205,8 +205,9 @@ func TestCaptureWithOtherAmountsAtItsSlotIsVoid(t *testing.T) {
 	payer, payee, id := s.clients.wallets[1], s.clients.wallets[2], common.Hash{1}
 	var holds []*payment
 	for _, amount := range []int64{50, 40} {
-		holds = append(holds, s.newEnvelope(payer, nil, s.draftEnvelope(60, newCall(contract.HoldsAddress,
-			contract.Holds, "authorize", id, payee.address, common.Address{}, big.NewInt(amount), s.estimateUnixTime()+60))))
+		authorize := newCall(contract.HoldsAddress, contract.Holds,
+			"authorize", id, payee.address, common.Address{}, big.NewInt(amount), s.estimateUnixTime()+60)
+		holds = append(holds, s.newEnvelope(payer, nil, s.draftEnvelope(60, authorize)))
 	}
 	capture := s.newEnvelope(payee, nil, s.draftEnvelope(60,
 		newCall(contract.HoldsAddress, contract.Holds, "capture", payer.address, id, big.NewInt(30))))

@@ -33,6 +33,8 @@ func (s *Store) WaitForStoredHeight(ctx context.Context, height uint64) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writerWaitTimeout)
 	defer cancel()
+	s.waitingReaderCount.Add(1)
+	defer s.waitingReaderCount.Add(-1)
 	_ = s.state.Progress.WaitUntil(ctx, func() bool { return s.state.Height.Load() >= height })
 }
 

@@ -120,6 +120,8 @@ type Store struct {
 	tipGeneration atomic.Uint64
 	// isRestored is set once Restore has succeeded.
 	isRestored atomic.Bool
+	// waitingReaderCount counts the reads that wait for a queued block.
+	waitingReaderCount atomic.Int32
 	// queueSummary describes mu.blocks.
 	queueSummary atomic.Pointer[queueSummary]
 
@@ -414,19 +416,20 @@ func (s *Store) flushIndex(ctx context.Context, requests <-chan struct{}) error 
 
 // storeBlocks makes blocks durable and indexes them in memory. The items are sorted while the disk works.
 func (s *Store) storeBlocks(ctx context.Context, writer *history.BlockWriter, blocks []*chain.Block) error {
+	pace := s.newPace(ctx, blocks[0])
 	var publishers []func()
 	var indexing sync.WaitGroup
 	defer indexing.Wait()
 	indexing.Go(func() {
 		for _, block := range blocks {
-			publishers = append(publishers, s.index.Prepare(block))
+			publishers = append(publishers, s.index.PrepareAtPace(block, pace))
 		}
 	})
 	for _, block := range blocks {
 		if s.blocks.GetCoverage().Covers(block.Number(), block.Number()) {
 			continue
 		}
-		if err := writer.Append(ctx, block); err != nil {
+		if err := writer.AppendAtPace(ctx, block, pace); err != nil {
 			return err
 		}
 	}

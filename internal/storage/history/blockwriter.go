@@ -25,6 +25,8 @@ type BlockWriter struct {
 	blocks *Blocks
 	buffer bytes.Buffer
 	write  func(file *os.File, data []byte, offset int64) error
+	// chunkBytes is the size of the chunks of write.
+	chunkBytes int
 	// file is nil between files. source is listed in blocks from the first Commit on.
 	file    *os.File
 	source  *blockFile
@@ -34,16 +36,21 @@ type BlockWriter struct {
 
 // NewWriter returns a writer that starts new files.
 func (b *Blocks) NewWriter() *BlockWriter {
-	return &BlockWriter{blocks: b, write: b.disk.WriteSmoothly}
+	return &BlockWriter{blocks: b, write: b.disk.WriteSmoothly, chunkBytes: diskio.ChunkBytes}
 }
 
 // NewBulkWriter is NewWriter with diskio.WriteInBulk.
 func (b *Blocks) NewBulkWriter() *BlockWriter {
-	return &BlockWriter{blocks: b, write: b.disk.WriteInBulk}
+	return &BlockWriter{blocks: b, write: b.disk.WriteInBulk, chunkBytes: diskio.BulkChunkBytes}
 }
 
 // Append writes block, to a new file unless it follows the previous one. Commit makes it readable.
 func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
+	return w.AppendAtPace(ctx, block, func(float64) {})
+}
+
+// AppendAtPace is Append with a call of pace before each chunk.
+func (w *BlockWriter) AppendAtPace(ctx context.Context, block *chain.Block, pace Pace) error {
 	if w.file != nil && !w.canContinue(block.Number()) {
 		if err := w.Finish(ctx); err != nil {
 			return err
@@ -61,7 +68,15 @@ func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
 			w.file, w.offsets, w.end = file, nil, 0
 			w.source = &blockFile{blocks: Range{First: block.Number()}, name: filepath.Base(file.Name())}
 		}
-		return w.write(w.file, w.buffer.Bytes(), w.end)
+		record := w.buffer.Bytes()
+		for start := 0; start < len(record); start += w.chunkBytes {
+			pace(float64(start) / float64(len(record)))
+			chunk := record[start:min(len(record), start+w.chunkBytes)]
+			if err := w.write(w.file, chunk, w.end+int64(start)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("write block %d: %w", block.Number(), err)

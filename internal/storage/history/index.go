@@ -128,11 +128,19 @@ func (x *Index) Add(block *chain.Block) { x.Prepare(block)() }
 
 // Prepare does the work of Add, and returns the function that makes the result visible.
 func (x *Index) Prepare(block *chain.Block) (publish func()) {
+	return x.PrepareAtPace(block, func(float64) {})
+}
+
+// Pace may delay a task, which calls it with the share of its work that is done, from 0 to 1.
+type Pace func(doneShare float64)
+
+// PrepareAtPace is Prepare with calls of pace.
+func (x *Index) PrepareAtPace(block *chain.Block, pace Pace) (publish func()) {
 	number := block.Number()
 	if x.GetCoverage().Covers(number, number) {
 		return func() {}
 	}
-	items := buildItems(block)
+	items := buildItemsAtPace(block, pace)
 	return func() { x.addRun(number, items) }
 }
 

@@ -143,8 +143,17 @@ func (b *itemBuilder) appendSorted(items, unsorted []item) []item {
 	return items
 }
 
+const (
+	// paymentsPerPaceStep take about 1 ms to scan.
+	paymentsPerPaceStep = 4096
+	// scanShare is the part of the work of buildItems that precedes the sorting.
+	scanShare = 0.6
+)
+
 // buildItems returns the items of block, in order.
-func buildItems(block *chain.Block) []item {
+func buildItems(block *chain.Block) []item { return buildItemsAtPace(block, func(float64) {}) }
+
+func buildItemsAtPace(block *chain.Block, pace Pace) []item {
 	builder := itemBuilders.Get().(*itemBuilder)
 	defer itemBuilders.Put(builder)
 	seal := block.SealEntry()
@@ -154,6 +163,9 @@ func buildItems(block *chain.Block) []item {
 	blockSlot := packSlot(chain.Slot{Block: seal.Block})
 	for index, payment := range block.ScanPayments() {
 		builder.addPayment(payment, blockSlot+uint64(index))
+		if index%paymentsPerPaceStep == 0 {
+			pace(scanShare * float64(index) / float64(seal.Count))
+		}
 	}
 	ofBlock := []item{{GetBlockKey(seal.Seal().BlockHash), blockSlot}}
 	if mark, isMarked := chain.GetVoidMark(seal.Seal().Header); isMarked {
@@ -164,6 +176,7 @@ func buildItems(block *chain.Block) []item {
 	}
 	items := make([]item, 0, len(builder.starts)+len(builder.addresses)+len(ofBlock)+len(builder.ends))
 	for _, kind := range [][]item{builder.starts, builder.addresses, ofBlock, builder.ends} {
+		pace(scanShare + (1-scanShare)*float64(len(items))/float64(cap(items)))
 		items = builder.appendSorted(items, kind)
 	}
 	if builder.hasRepeats {

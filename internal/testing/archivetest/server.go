@@ -65,6 +65,9 @@ func (s *MemoryStore) GetGeneration() uint64 { return s.Generation.Load() }
 // WaitForStoredHeight implements archiveserver.Store.
 func (s *MemoryStore) WaitForStoredHeight(context.Context, uint64) {}
 
+// WaitForPacedHeight implements archiveserver.Store.
+func (s *MemoryStore) WaitForPacedHeight(context.Context, uint64) {}
+
 // ReadSeal implements archiveserver.Store.
 func (s *MemoryStore) ReadSeal(number uint64) (*chain.Entry, error) {
 	if number < s.floor {

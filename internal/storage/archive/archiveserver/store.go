@@ -20,6 +20,8 @@ type Store interface {
 	CompareBlock(block archiveapi.BlockID) *archiveapi.Comparison
 	// WaitForStoredHeight waits briefly for the block at height to reach the disk.
 	WaitForStoredHeight(ctx context.Context, height uint64)
+	// WaitForPacedHeight is WaitForStoredHeight for background work. It waits longer, and does not hurry the writer.
+	WaitForPacedHeight(ctx context.Context, height uint64)
 	// WaitForFinalHeight waits until the block at height is final, or ctx ends.
 	WaitForFinalHeight(ctx context.Context, height uint64)
 	// CopyBlocks writes the answer to RangeMethod, and calls afterBlock after each block.

@@ -32,7 +32,7 @@ func (h *handler) serveUpload(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, "malformed upload: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	h.waitForHeight(request.Context(), height)
+	h.runBoundedWait(func() { h.store.WaitForPacedHeight(request.Context(), height) })
 	release, err := h.uploads.Acquire(request.Context())
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -31,3 +31,10 @@ The patched simulators ran only after the fixes, so it is not known whether they
 
 A full disk at high write rates, `zanzibar recover` with light gateways on real processes, floods of passkey signatures, and the loss of every replica under load.
 Each subscription on a light gateway still costs it and a replica a TLS handshake, which only the client's read rate bounds.
+
+## Second reading
+
+A second reader found no fault in the five fixes, and nothing weaker in the check queue's tests than at 872b478.
+The simulator had exempted a light gateway from archiving any certificate of a block with a void mark. It now does so only if the gateway's last certificate names an entry that the final block left out.
+A light gateway must also record the voids of its own preconfirmations, and a snapshot excuses only the blocks that it skips. 2,600 seeds with light gateways passed those checks.
+It is still exempt from account and status reads, and from the voids of other nodes' payments, because a replica answers those. The simulator does not model that forwarding.

@@ -120,3 +120,5 @@ A wrong inverse of r would give a wrong key that is on the curve, so each lane c
 
 On the shared Intel machine, the least of 12 alternating runs with AVX2 fell from 14.0 to 12.9 µs, and the median from 17.6 to 14.4. What is left cannot shrink much: 126 doublings are 45% of the
 operations, 45 Jacobian additions 28%, and the square root 12%.
+
+Three alternating runs on a Zen 3 machine with much steal time gave 18.7, 20.8 and 15.1 µs before, and 18.3, 13.3 and 14.3 after. **11 µs with AVX2 is still missed.**

@@ -130,3 +130,7 @@ No finding needed a change of the protocol.
 4. The tail at the two lower loads follows the hosts: at 300,000/s one gateway had a tenth of the payments and half of the slowest 1%.
 
 **Wrong guess.** The relay of the log was suspected of waiting for its gateway's loop. It has none.
+
+## With the parking table in trees
+
+**The question.** The parking table, the gateways' shedding, the rule for fitness and the loop's cache misses have been changed. One machine cannot offer 500,000/s. Is that rate now sustained with 100 million wallets, and does a stall end by itself?

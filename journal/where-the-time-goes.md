@@ -134,3 +134,18 @@ No finding needed a change of the protocol.
 ## With the parking table in trees
 
 **The question.** The parking table, the gateways' shedding, the rule for fitness and the loop's cache misses have been changed. One machine cannot offer 500,000/s. Is that rate now sustained with 100 million wallets, and does a stall end by itself?
+
+1b5d07a6 on machines of the same sizes, with a least round trip of 2 ms. **The hosts withheld up to 64% of a machine's CPU time, and at least 28% of some gateway's in every run,** so no latency here says much. Each load is one run of 16 to 20 s.
+
+| Build | Offered/s | Senders | Confirmed/s | p50, ms | p99 |
+| --- | --- | --- | --- | --- | --- |
+| With the phase trace | 300,000, cold | Zipf | 242,953 | 760 to 900 | miss |
+| With the phase trace | 500,000 | Uniform, 4 million | 427,645 | 297 to 305 | miss |
+| Plain | 500,000 | Uniform, 4 million | 457,403 | 283 to 293 | miss |
+| Plain | 400,000 | Zipf | 344,185 | 1,600 to 2,100 | miss |
+
+A run at 500,000/s with Zipf senders is left out, because one generator was too slow to sign its payments. After a stop of all nodes, the producers and the gateways with a ledger were ready in 9 to 11 s, from a snapshot and its deltas.
+
+- The parking table is now 15% of the leader's loop in an overload, not half, and no run sealed a void mark. An overload still does not end while its load lasts.
+- **A mistake of the method:** the trace decoded every batch on the leader's loop, which the leader itself had stopped doing. That was a third of the loop's time, and showed only in the profile.
+- Both loops of two or three producers paused together, for 100 to 360 ms, in the first seconds of several loads. Separate machines at one moment rule out the hosts.

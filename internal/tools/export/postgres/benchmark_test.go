@@ -3,12 +3,16 @@ package postgres
 import (
 	"encoding/binary"
 	"flag"
+	"math/big"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
@@ -52,4 +56,44 @@ func BenchmarkOpeningBalances(b *testing.B) {
 	b.ReportMetric(time.Since(startTime).Seconds(), "s/query")
 	size := pgtest.QueryColumn[float64](b, connection, "SELECT pg_database_size(current_database())")[0]
 	b.ReportMetric(size/float64(*benchmarkWalletCount), "B/wallet")
+}
+
+// BenchmarkLargeBlocks times the export of blocks of 100,000 payments, whose node runs in the same process.
+func BenchmarkLargeBlocks(b *testing.B) {
+	const blockCount, batchesPerBlock, batchLength = 8, 100, 1000
+	network := chainfixture.NewNetwork(1)
+	batches := make([][]*chain.Payment, blockCount*batchesPerBlock)
+	var signing errgroup.Group
+	signing.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range uint64(len(batches)) {
+		signing.Go(func() error {
+			sender, firstNonce := index%chainfixture.WalletCount, index/chainfixture.WalletCount*batchLength
+			for nonce := firstNonce; nonce < firstNonce+batchLength; nonce++ {
+				receiver := common.BigToAddress(new(big.Int).SetUint64(rand.Uint64()))
+				batches[index] = append(batches[index], network.SignPayment(sender, nonce, receiver, 1, nil))
+			}
+			return nil
+		})
+	}
+	require.NoError(b, signing.Wait())
+	branch := network.NewBranch()
+	for block := range slices.Chunk(batches, batchesPerBlock) {
+		for _, batch := range block {
+			branch.AddPayments(batch...)
+		}
+		branch.Seal()
+	}
+	node := fakenode.Start(b, network, fakenode.Chain{Blocks: branch.Blocks})
+	url := pgtest.Start(b).CreateDatabase(b)
+	b.ResetTimer()
+	require.NoError(b, Run(b.Context(), Options{
+		DatabaseURL: url, Source: fakenode.OpenSource(b, 0, node), Logger: fakenode.NewLogger(b),
+		LastBlock:    new(uint64(blockCount)),
+		ReadAccounts: func() (*ledger.Ledger, error) { return network.CloneAccounts(), nil },
+	}))
+	b.StopTimer()
+	const paymentCount = blockCount * batchesPerBlock * batchLength
+	require.Equal(b, []int{paymentCount},
+		pgtest.QueryColumn[int](b, pgtest.Connect(b, url), "SELECT count(*) FROM zanzibar.transfers"))
+	b.ReportMetric(paymentCount/b.Elapsed().Seconds(), "payments/s")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
@@ -16,9 +17,23 @@ type Pacer func(ctx context.Context, byteCount int, duration time.Duration) erro
 // NewPacer returns a Pacer that allows bytesPerSecond, and that keeps the disk busy for at most the fraction
 // dutyCycle of the time. So a reader slows down on a slow or busy disk.
 func NewPacer(bytesPerSecond int, dutyCycle float64) Pacer {
+	return NewVariablePacer(func() int { return bytesPerSecond }, dutyCycle)
+}
+
+// maxPacerCredit bounds the reads that follow each other without a pause after a late timer.
+const maxPacerCredit = 10 * time.Millisecond
+
+// NewVariablePacer is NewPacer for a rate that changes. A timer can be late by as much as the pause after a chunk
+// takes, so the next pauses are that much shorter.
+func NewVariablePacer(getBytesPerSecond func() int, dutyCycle float64) Pacer {
+	var credit atomic.Int64
 	return func(ctx context.Context, byteCount int, duration time.Duration) error {
-		period := max(time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond), time.Duration(float64(duration)/dutyCycle))
-		return ctxtime.Sleep(ctx, period-duration)
+		transferDuration := time.Duration(byteCount) * time.Second / time.Duration(getBytesPerSecond())
+		period := max(transferDuration, time.Duration(float64(duration)/dutyCycle))
+		end := time.Now().Add(period - duration - time.Duration(credit.Swap(0)))
+		err := ctxtime.Sleep(ctx, time.Until(end))
+		credit.Store(int64(min(max(0, time.Since(end)), maxPacerCredit)))
+		return err
 	}
 }
 

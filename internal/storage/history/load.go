@@ -85,9 +85,7 @@ func (l *Load) getScrubBytesPerSecond() int {
 
 // NewScrubPacer returns a pacer that keeps the disk busy for at most the fraction dutyCycle of the time.
 func (l *Load) NewScrubPacer(dutyCycle float64) diskio.Pacer {
-	return func(ctx context.Context, byteCount int, duration time.Duration) error {
-		return diskio.NewPacer(l.getScrubBytesPerSecond(), dutyCycle)(ctx, byteCount, duration)
-	}
+	return diskio.NewVariablePacer(l.getScrubBytesPerSecond, dutyCycle)
 }
 
 // LimitCopy paces the copy of a segment to output.

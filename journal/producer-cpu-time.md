@@ -5,7 +5,7 @@
 ## Where the time goes
 
 µs per payment on all three producers, with AVX2, on four busy Intel cores, at 40,000 payments/s in batches of 1,000. One profile each, so trust them to about 20%.
-The floor counts the instructions that the formats require, at the speed of those cores.
+The floor is an estimate of the work that the formats require, at the speed of those cores.
 
 | Work | 7ffedd00 | e2f9aff6 | Floor |
 | --- | --- | --- | --- |

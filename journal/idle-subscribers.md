@@ -41,3 +41,20 @@ At 2,000 new connections a second it was 114 ms. A connection costs the gateway 
 which is the likely cause of the 517 MiB. The next step is a run with a core for each node, and then turns for handshakes, as reads have. WSS was not measured.
 
 A first attempt failed in two ways. One IP address may hold only half of the port. And a `client.Client` per subscriber keeps the HTTP connection of its `zanzibar_getGenesis` for 20 s, which costs the gateway a header buffer of 64 KiB.
+
+## With TLS, at the limit of open files
+
+13,900 subscriptions, the most that a limit of 20,000 open files allows, arrived at 2,000 a second, on four busy cores of a Xeon without payments. The CPU time is that of the next 15 s, less that of the empty gateway. One run each.
+
+| | Live heap and stacks | Heap goal and stacks | CPU |
+| --- | --- | --- | --- |
+| WebSocket | about 8 KiB | 9 KiB | 2.4 µs/s |
+| Over TLS | 17 KiB | 20 KiB | 2.5 µs/s |
+
+**Over TLS the target of 12 KiB is missed.** By a heap profile, `crypto/tls` keeps 6.3 KiB for each connection, in its two input buffers, its ciphers and its state, and its read doubles the stack to 4 KiB. Only a proxy that ends TLS avoids that.
+
+The resident size is no measure of a subscriber: it ended at 286 to 709 MiB in like runs without TLS, before and after these changes, and rose in steps of 150 and 350 MiB.
+The likely cause is that the heap's goal jumps when a small live heap grows under a high percentage, and that `heap.Region` maps the goal at once.
+
+Under this load a pause of the gateway of 3 s closed no connection. With the producers paused, the last one was closed after 15.8 s.
+A review found one bug, [api-115](api-115-resumed-phone-gets-no-checkpoint.md). Herds are in [polls-and-herds.md](polls-and-herds.md).

@@ -30,3 +30,14 @@ A gateway with two threads on two cores of a busy Xeon took 1,000 payments/s ove
 | HTTP | 60, 165 ms | 19, 86 ms | 15%, 33% |
 | WebSockets | 197, 791 ms | 15, 54 ms | 0%, 2% |
 
+On 32 vCPUs of an AMD EPYC with a default devnet, 47209881 and 96c53368 alternately. The herd is 13,000 subscribers over TLS at the gateway that takes 1,000 payments/s.
+
+| Load | Payments' p99 before, ms | After |
+| --- | --- | --- |
+| The workload of `status-polls` | 81; 68; 73 | 33; 39; 45 |
+| The herd within 5 s, as the SDKs spread it; payments over HTTPS; worst second | not run | 17; 11 |
+| The herd at once; payments on an open WebSocket; worst second | 512; 1,229; 1,688 | 239; 118; 44 |
+
+**The cost is the polls' capacity.** Before, the gateway answered nearly all 60,000 a second. Now a tenth failed, and the others' p50 rose from 145 to 300 ms.
+
+**A herd without jitter still delays payments.** On new HTTPS connections it is worse: with 394e24af their worst second had a p99 of 2.9 to 3.5 s, as before. They share the queue of handshakes with the herd, and one that is overtaken blocks its sender's later nonces.

@@ -85,3 +85,53 @@ which would explain the tail: its payments wait for one of the generator's 833 s
 The suspect is a convoy on a `sync.Mutex`, as the generator once had. Each request takes the lock of the connection table twice, and that of the client table three times, two of them inside the first.
 That is 72,000 acquisitions of the client table's lock per second, and a starving mutex costs a wake-up for each. Commit 5ecda31, which is not on main, gives those tables the generator's spinning lock. It was not timed, because two cores cannot show it.
 If it does not help, take a mutex profile: the token cache, the proof tree and the replica's read lock are next.
+
+## The locks were not the limit
+
+A mutex profile of one gateway on four cores put the connection table first, so it and the client table left the request path: a connection pins its client's counters, and eviction uses the clock algorithm. The token cache got 16 shards. The spinning lock of 5ecda31 was not used: it burns CPU time while the OS has descheduled its holder.
+**That gained little.** The same workload, alternately, on the EPYC:
+
+| Build | Confirmed/s | p99, s | Steal, core-seconds |
+| --- | --- | --- | --- |
+| 47209881 | 39,497; 41,161; 41,282 | 2.9; 2.5; 2.4 | 3.2; 3.9; 1.3 |
+| 394e24af, without those locks | 40,434; 35,113; 41,232 | 2.2; 3.8; 2.1 | 6.2; 16.7; 0.3 |
+
+All processes together took about 25 cores, which is also where plain payments saturate that machine. The busiest sender's gateway is offered 9,800 payments/s and served about 6,600, while the others kept up.
+Giving every node 8 threads did not help later either. So the limit is most likely the machine's CPU time and wake-ups, of which that gateway gets only its share. No profile of all 32 cores was taken, so this is inferred.
+
+The profile on four cores is flat, at 247 µs per payment and 3,500 payments/s: 38 in socket calls, 24 in tokens, 31 in the proof, 27 in the fill, 24 in the links, 20 in allocations. With warm caches the three requests would take 57 for both ends.
+So the changes remove wake-ups and waits, not instructions:
+
+| Change | Its own gain |
+| --- | --- |
+| The proof of a payment that a fresh view holds as preconfirmed needs no barrier, unless its block is due. | The proof's p50 fell from 4.4 to 0.7 ms on four cores. |
+| A gateway with over 2,400 barrier reads a second probes 100 times a second, not 300. | With the change above, 0.85 cores became 0.78 on the gateway, and 0.85 became 0.72 on the producers. A fill's p50 rose from 4.6 to 7.3 ms. |
+| The generator uses 8 threads. | 6.5 cores became 5.1. |
+| A step wakes its readers after it has released the replica's lock. | Not timed alone |
+| The generator opens the connections for 100 ms of its load first. | See HTTPS below. |
+| A request that exceeds its client's share keeps its connection. | Not timed alone. In an overload, reconnects had taken 15% of the gateway's CPU time and 43% of the generator's. |
+
+96c53368 also has other work on gateways and producers. Three runs, not alternated with the builds above:
+
+| Senders | p50, ms | p99, ms | Steal, core-seconds | Gateways; generator, cores |
+| --- | --- | --- | --- | --- |
+| Each keeps to a gateway | 133; 29; 29 | 1,496; 90 to 100; 69 | 3.6; 0.4; 0.7 | 13.0 to 13.8; 5.1 to 5.4 |
+| `--spread` | 69; 39; 35 | 236; 219; 77 | 3.2; 0.3; 0.6 | 13.7 to 13.8; 5.0 to 5.2 |
+
+**The target was met in two runs of three, and has no margin.** Every payment was confirmed, and every check passed. A filter cut the last digits of the second run's p99.
+The next steps are the mutex of the proof tree, which now leads the mutex profile, the 10 KB that a payment allocates, and three deadline changes per request.
+
+## HTTPS and the SDKs
+
+One gateway with `rpc_tls` on four busy cores of a Xeon, over loopback. One run each, unless there are three figures.
+
+| Client | A payment: latency; client's CPU | Its verified proof |
+| --- | --- | --- |
+| Go SDK, one at a time | 3.6 ms; 0.4 ms | 1.1 ms; 0.8 ms |
+| Go SDK, 8 at a time, a new connection for each request | 8.9 ms; 1.3 ms | 9.4 ms; 2.6 ms |
+| TypeScript SDK on Node, one at a time | 8.3 ms; 7.0 ms | 16 ms; 18 ms |
+
+`experiments/sdkcost` has both programs. A request on a new connection costs the gateway about 660 µs. The TypeScript proof is slow, probably for its four Ed25519 checks in JavaScript, and was left alone: the native check is asynchronous, and `verifyProof` is not.
+
+With one request per payment at 5,000/s, HTTPS cost the gateway about 140 µs against 105. **The worst gap was its tail,** a p99 of 0.5 s against 15 ms: a handshake delays its request, so the next requests open more connections.
+With the bench's pool opened before the load, p99s of 394, 27 and 532 ms became 109, 50 and 34. The Go SDK kept only 64 idle connections, and so repeated handshakes: with 1,024, 200 concurrent wallets cost the gateway 0.76, 0.72 and 0.60 s instead of 1.43, 0.91 and 0.90.

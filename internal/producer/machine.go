@@ -282,6 +282,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.sendRefusals(now)
 	m.answerProbes(now)
 	m.answerRouteProbes(now)
+	m.log.SetDistant(m.rotation.HasDistantQuorum(now))
 	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))
 	m.fetchMissing(now)
 

@@ -35,8 +35,8 @@ const (
 	followerUnansweredPeriod = 600 * time.Millisecond
 	// silentPeriod replaces all of these while nothing arrives from the gateway.
 	silentPeriod = time.Second
-	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration and two
-	// round trips.
+	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration, and
+	// between distant sites two round trips more.
 	surveyPeriod   = 10 * time.Second
 	surveyDuration = 200 * time.Millisecond
 	// A healthy gateway is replaced for a gain of minRoundTripGain and a quarter. Across sites, a local
@@ -84,6 +84,7 @@ type Client struct {
 	Options
 	// progressBound is the age of proven progress at which a breaker opens.
 	progressBound time.Duration
+	isDistant     bool
 	gateways      []*gateway
 	surveyAt      monotime.Time
 	// surveyedRoundTrip is the least round trip of an active gateway at surveyAt.
@@ -149,7 +150,7 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	if roundTrip := c.GetLeastRoundTrip(); now-c.surveyAt > surveyPeriod || isMuchShorter(c.surveyedRoundTrip, roundTrip) {
 		c.surveyAt, c.surveyedRoundTrip = now, roundTrip
 	}
-	isSurveying := now-c.surveyAt < c.Genesis.Scale(surveyDuration)+2*min(c.surveyedRoundTrip, c.progressBound)
+	isSurveying := now-c.surveyAt < c.getSurveyDuration()
 	for _, g := range c.gateways {
 		period := readPeriod
 		switch {
@@ -190,10 +191,21 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	}
 }
 
+// SetDistant says whether the producer's peers are far away, which makes distance the likely cause of a slow log.
+// Otherwise it is load, and more reads would prolong it.
+func (c *Client) SetDistant(isDistant bool) { c.isDistant = isDistant }
+
 // needsOverlappingReads reports whether g has a current proof, which the answer to a read that is sent after the
 // previous answer would renew too late.
 func (c *Client) needsOverlappingReads(now monotime.Time, g *gateway) bool {
-	return g.roundTrip > c.progressBound/3 && g.breaker.GetProgressAge(now) <= c.progressBound
+	return c.isDistant && g.roundTrip > c.progressBound/3 && g.breaker.GetProgressAge(now) <= c.progressBound
+}
+
+func (c *Client) getSurveyDuration() time.Duration {
+	if !c.isDistant {
+		return c.Genesis.Scale(surveyDuration)
+	}
+	return c.Genesis.Scale(surveyDuration) + 2*min(c.surveyedRoundTrip, c.progressBound)
 }
 
 // selectGateways replaces unhealthy active gateways, and reports whether a replacement is still sought.

@@ -53,6 +53,9 @@ func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
 	observation.Reference, observation.HasReference = m.peers.GetQuorumValue(now, quorumSize, getReportedDelay)
 	observation.ReferenceRoundTrip, _ = m.peers.GetQuorumValue(now, quorumSize, getReportedRoundTrip)
 	observation.RoundTrip = m.getQuorumRoundTrip(now)
+	if observation.RoundTrip < m.timeouts.DistantRoundTrip {
+		m.nearQuorumAt = now
+	}
 	wasFit := m.fitness.IsFit()
 	m.fitness.Observe(now, observation)
 	if m.Role() == RoleLeader {

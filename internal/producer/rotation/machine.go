@@ -143,6 +143,8 @@ type Machine struct {
 	lastSealDeadline monotime.Time
 	// contestedBlock is the greatest result of findContestedBlock.
 	contestedBlock uint64
+	// nearQuorumAt is when the round trip to a quorum was last below DistantRoundTrip, or unknown.
+	nearQuorumAt monotime.Time
 	// yieldedAt is when the gate last returned gate.Yield.
 	yieldedAt      monotime.Time
 	steppedAt      monotime.Time
@@ -158,7 +160,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, members: members, timeouts: timeouts, index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), steppedAt: now,
+		incarnation: options.Random.Uint64(), steppedAt: now, nearQuorumAt: now,
 
 		acceptor: acceptor.New(options.State),
 		commits:  leadership.NewCommits(members, options.Index),

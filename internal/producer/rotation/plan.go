@@ -11,9 +11,14 @@ import (
 // successor. So the leader announces the handover, the gateways send such payments to the successor, and that keeps
 // them until it leads. A plan that fails costs those payments a trip, and nothing else.
 
+// HasDistantQuorum reports whether every recent round trip to a quorum was long, as on a busy machine only some are.
+func (m *Machine) HasDistantQuorum(now monotime.Time) bool {
+	return now-m.nearQuorumAt > m.timeouts.MaxStatusDelay
+}
+
 // getCutoffTime returns the time from which this leader leaves new payments to its next block.
 func (m *Machine) getCutoffTime(now monotime.Time) monotime.Time {
-	if m.getQuorumRoundTrip(now) < m.timeouts.DistantRoundTrip {
+	if !m.HasDistantQuorum(now) {
 		return m.GetSealTime()
 	}
 	return m.GetSealTime() - m.timeouts.SealCutoff

@@ -1,6 +1,6 @@
 # crash-32: floods of large messages or refused payments stall a node
 
-Fixed for large messages. Open for small payments that parse.
+Fixed, but for the first second of a flood of small payments.
 
 **Found by** a model testing the fix of crash-31. 300 WebSockets that sent messages of 0.2 to 1 MB to a node with two cores stalled its payments for 1.8 to 5.7 s,
 and left up to 3.7 s between a lone producer's seals. One small payment, unfunded or a copy, sent again and again, stalled payments for 1.2 to 2.1 s and delayed no seal.
@@ -22,6 +22,22 @@ One run of the finder's script for each build, on a busy machine:
 
 **Cost.** An honest message of that length, such as a payment with a memo of over 16 KiB, waits behind a flood of them. A full batch of small payments needs no slot. Throughput at 60,000 payments/s was not measured again.
 
-**Still open.** Small payments that parse take no turn: `TestBurstOfRefusedSmallPaymentsNeedsATurn` is expected to fail. No fix was tried, for lack of time.
-A copy is not refused, and a lack of funds can be found only after the reader has moved on. Charging every refusal back would also make honest bulk senders wait behind floods of reads during an overload, which needs a load test.
+## Small payments
+
+Only the outcome shows that a call was useless, so a session pays afterwards. It counts invalid and repeated calls, less the useful ones, and above 32 it waits for a rate limit that all sessions share.
+Turns alone would not bound the producers' signature checks. Refusals for overload count neither way, so honest bulk senders do not wait behind a flood.
+The filter of unfunded senders also recovers in vector lanes once it has a finding.
+
+One gateway, all nodes on two busy cores, `bench --flood-copies 300` or `--flood-unfunded 300` beside another bench at 300/s. Each is one run, and gives the others' p99 in each second of the flood, in ms.
+
+| Build | Copies | Unfunded |
+| --- | --- | --- |
+| Before | 627, 909, 483, 725, 758 | 200, 737, 594, 868, 545 |
+| The limit, with a burst of 16,384 | 139, 13, 9, 21, 19 | 178, 631, 98, 35, 10 |
+| A burst of 4,096, and vector lanes | 266, 14, 13, 12, 15 | 250, 270, 13, 11, 139 |
+
+`TestBurstOfRefusedSmallPaymentsNeedsATurn` was an expected failure. `TestOnlyMostlyWastedConnectionsAreRateLimited` is new.
+
+**What it leaves.** Each new connection sends freely until its first outcomes, which is the first second above. HTTP requests of up to 32 calls are not limited.
+A connection whose calls are mostly resends waits behind a flood.
 A message of up to 532 KiB is still validated without a slot, and needs none at all if it has enough calls. Floods of those were not measured.

@@ -60,7 +60,7 @@ func TestStallDrainsWithoutARefusal(t *testing.T) {
 	}
 }
 
-// The successors of the late Submit exceed the leader's parking table for one sender.
+// The late Submit has 20,000 successors.
 func TestLateSubmitOfAFastSenderCausesNoRefusal(t *testing.T) {
 	prepareModelTest(t)
 	const rate = 100_000
@@ -70,4 +70,19 @@ func TestLateSubmitOfAFastSenderCausesNoRefusal(t *testing.T) {
 	})
 	require.Zero(t, seconds[0].failedCount+seconds[1].failedCount)
 	require.InEpsilon(t, 2*rate, seconds[0].confirmedCount+seconds[1].confirmedCount, 0.02)
+}
+
+func TestSpreadFastSenderSurvivesAStallAndALateSubmit(t *testing.T) {
+	prepareModelTest(t)
+	const rate, delay = 50_000, 300 * time.Millisecond
+	confirmedCount := 0
+	for _, second := range runClusterModel(modelLoad{
+		capacity: 2 * rate, gatewayCount: 4, baseRate: rate, callRate: 2 * rate, batchSize: 1, isOneSender: true,
+		isSpread: true, duration: 4 * time.Second,
+		surgeStart: 2 * time.Second, stallDuration: delay, reorderDelay: 2 * delay,
+	}) {
+		require.Zero(t, second.failedCount)
+		confirmedCount += second.confirmedCount
+	}
+	require.InEpsilon(t, 4*rate, confirmedCount, 0.01)
 }

@@ -1,0 +1,69 @@
+# Shedding by nonce
+
+**Problem.** The [sender queues](sender-queues.md) kept 90% of the capacity in a model whose gateways have unlimited CPU. On processes they kept a sixth to a half.
+They recovered every offered payment, at 10 µs of about 40 µs for a whole payment, and scanned a backlog of seconds. At 4 times the capacity, that alone takes all cores.
+
+All process runs: a shared Xeon with AVX-512 at a load average of 25 to 95, loopback, 3 producers, 3 brokers, 4 gateways, and the generator on its own core. The fsync cost was not measured.
+**The capacity moved by up to a factor of two between runs,** so the share of the sent payments that executed decided between the designs.
+
+## Options
+
+| Option | Result | Verdict |
+| --- | --- | --- |
+| All gateways open at the same instants of the wall clock, every 70 ms, and refuse unparsed once their window is full | Fine for senders that keep to a gateway. For spread ones, about 60% of the sent payments executed, and 65% with 200 ms. | Dropped, not committed. The gateways close at different times, and a starved one reads 20 to 100 ms late. |
+| Admit the lowest nonces, up to a quantile of the recent arrivals | 81 to 100% executed | **Chosen.** It depends on content alone, so jitter does not matter. |
+| The same, and the leader refuses a parked payment after 150 or 400 ms | Model: goodput fell to 15% at 4 times | Dropped. Parking is what removes the payments between two thresholds from the offered load. |
+| Refuse before parsing | Not built for nonces. A refusal costs about 3.2 µs, of which it might save half. | The next step on shared cores. It must feed the sample, and would refuse copies of executed payments. |
+
+**Wrong guess:** that the thresholds would agree by symmetry. A queue in arrival order preserves any split, and one gateway took twice the share of the others. Model, batches of 20 at 4 times, mean goodput:
+
+| Step | Goodput |
+| --- | --- |
+| The admitted rate follows the gateway's own service and queue, less its parked payments | 87%, worst second 62% |
+| The sample covers 50 ms, not 200 ms | 89% |
+| Part of the target queue is proportional to the arrivals, and idle growth is additive | 86%: better in the middle, but idle once few senders were left |
+| Idle growth is also multiplicative | 91% |
+| Idle means under 5 ms of backlog, and the target is 15 ms longer | 92%, worst second 81% |
+
+## Other findings
+
+- On starved nodes the probes reported a queue time of 0 and a round trip of 500 ms, which counted as distance and widened the window. Only the least round trip is distance now.
+- Clients that fail over move their backlog between gateways, each of which then held it for 1 s again. Hence `relapseHoldTime`.
+- The first test for a surge would have refused the input that a gateway finds in its sockets after a stall of 450 ms. Hence `postponedCount`.
+- A niceness below 0 for a devnet inverts its priorities, because gateways and brokers get an absolute one.
+
+## Result
+
+Nodes on three cores, 1,000,000 wallets, 18,300/s with a surge of 12 s to 110,000 or 220,000/s, resends up to that rate. Three runs at 60,000/s put the capacity between about 40,000 and over 60,000/s.
+One run each, alternating, with one generator. "Before" is 7ffedd00, and "after" a95ae2ae, which also has speed changes of the same hour. Times are p50 and p99 of single calls, onset included.
+
+| Clients, calls/s | Goodput before | After | Admitted before | After | Refused before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Spread in batches of 20, 220,000 | 9,400, ending at 0 | 31,700 | 1.3, 5.3 s | 0.25, 2.9 s | 1.9, 5.7 s | 0.26, 0.72 s |
+| The same, 110,000 | 17,400 | 34,400 | 1.1, 5.4 s | 0.13, 5.0 s | 1.7, 5.7 s | 0.09, 0.40 s |
+| One gateway each, 220,000 | 24,500 | 42,600 | 1.4, 5.3 s | 0.21, 0.99 s | 1.8, 5.8 s | 0.21, 0.92 s |
+| Independent wallets, 220,000 | 20,900 | 53,200 | 1.7, 4.9 s | 0.16, 0.67 s | 1.7, 8.8 s | 0.08, 0.67 s |
+
+The worst block gap was 1.03 s, by the bench's separate observer, and no check failed.
+
+Spread senders with the drain, at 14,000/s and a surge of 12 s, one run each:
+
+| Surge | Result |
+| --- | --- |
+| 84,000/s | 31,000 to 56,000/s until the backlog had gone, 18 s after the surge. The p99 was 43 ms in the next second. |
+| 168,000/s, 24 s of the drain | Mean 44,700/s, worst second 28,000. Of the payments that one gateway sent, 83% were confirmed there, and 68% in the worst 3 s. |
+| The same, 75 s of the drain, at a load average of 95 | Mean 34,600/s, with 20 s near 23,000. The backlog had not quite gone. |
+
+Most of that waste is parked payments whose batch ended with -32002 and which were checked again. The generator returns to a sender only every few seconds.
+
+## What it leaves
+
+- **90% is not shown on processes.** Spread senders get roughly 60 to 80% on shared cores, where the refusals take a fifth of the CPU at 4 times.
+- **The p99 targets of 150 and 50 ms are missed.** The onset is held for 250 ms to 1 s, starved gateways read late, and a batch ends with its slowest call.
+  In the model, 27 to 29% of the spread senders' calls wait over 150 ms for a resent predecessor, against 3.5% of those that keep to a gateway.
+- New accounts come first. An old one has priority for 250 ms in some blocks, so a flood of funded new accounts slows it far more than others.
+
+## The parking table
+
+At 400,000/s on separate machines, its inserts and scans took half of the leader's loop after a stall. Each sender now has a B-tree and its own earliest deadline, so a scan reads only the queues that are due.
+`BenchmarkParkingOfAFastSender`, with 11,000 parked, went from 2.9 to 2.3 µs for two payments, in one run each on the busy machine. The cluster run was not repeated.

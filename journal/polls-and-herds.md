@@ -40,4 +40,4 @@ On 32 vCPUs of an AMD EPYC with a default devnet, 47209881 and 96c53368 alternat
 
 **The cost is the polls' capacity.** Before, the gateway answered nearly all 60,000 a second. Now a tenth failed, and the others' p50 rose from 145 to 300 ms.
 
-**A herd without jitter still delays payments.** On new HTTPS connections it is worse: with 394e24af their worst second had a p99 of 2.9 to 3.5 s, as before. They share the queue of handshakes with the herd, and one that is overtaken blocks its sender's later nonces.
+**A herd without jitter still delays payments.** On new HTTPS connections it is worse: with 394e24af their worst second had a p99 of 2.9 to 3.5 s, against 2.3 to 2.9 before. That was not timed again. They share the queue of handshakes with the herd, and one that is overtaken blocks its sender's later nonces.

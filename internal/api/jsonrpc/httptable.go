@@ -107,7 +107,8 @@ func (t *httpTable) evictLocked() net.Conn {
 	for index := range 2 * count {
 		handle := connections.Front().Value.(*detachableConn)
 		state := &handle.entry.state
-		if state.CompareAndSwap(stateIdle, stateRemoved) || index >= count && state.CompareAndSwap(stateRecent, stateRemoved) {
+		if state.CompareAndSwap(stateIdle, stateRemoved) ||
+			index >= count && state.CompareAndSwap(stateRecent, stateRemoved) {
 			connections.Remove(handle.entry.element)
 			return handle.Conn
 		}
@@ -140,7 +141,8 @@ func (t *httpTable) startRequest(handle *detachableConn) *Error {
 	isAdmitted := t.busyCount.Add(1) <= int64(t.maxCount)
 	// An eviction can change the state from stateRecent to stateIdle, but not back.
 	if isAdmitted && refusal == nil {
-		isAdmitted = entry.state.CompareAndSwap(stateRecent, stateBusy) || entry.state.CompareAndSwap(stateIdle, stateBusy)
+		isAdmitted = entry.state.CompareAndSwap(stateRecent, stateBusy) ||
+			entry.state.CompareAndSwap(stateIdle, stateBusy)
 	}
 	if !isAdmitted {
 		refusal = t.refusal

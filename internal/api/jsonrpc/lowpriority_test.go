@@ -85,10 +85,11 @@ func TestHandshakesWaitWhileOpenConnectionsAreServed(t *testing.T) {
 	source := httptest.NewTLSServer(nil)
 	defer source.Close()
 	server := startServerWithoutFreeThreads(t, Options{TLS: &tls.Config{Certificates: source.TLS.Certificates}})
+	clientConfig := source.Client().Transport.(*http.Transport).TLSClientConfig
 	connect := func() <-chan *tls.Conn {
 		connected := make(chan *tls.Conn, 1)
 		go func() {
-			connection, err := tls.Dial("tcp", server.address, source.Client().Transport.(*http.Transport).TLSClientConfig)
+			connection, err := tls.Dial("tcp", server.address, clientConfig)
 			assert.NoError(t, err)
 			connected <- connection
 		}()

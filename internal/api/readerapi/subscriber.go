@@ -34,8 +34,8 @@ type subscriber struct {
 	// The feed's mutex guards these.
 	memberIndex  int
 	isOverflowed bool
-	// needsCheckpoint is set until a resumed subscriber with a long heartbeat gap first joins the feed. Its connection may
-	// end before its first scheduled heartbeat, and its cursor would then never advance.
+	// needsCheckpoint is set until a resumed subscriber with a long heartbeat gap first joins the feed.
+	// Its connection may end before its first scheduled heartbeat, and its cursor would then never advance.
 	needsCheckpoint bool
 	// unindexed lists the addresses for which members.byAddress lacks the subscriber.
 	unindexed []common.Address

@@ -88,7 +88,7 @@ func (p *sessionPool) openIdleSessions(count int) {
 	}
 }
 
-// Send wakes the workers after it has released the lock: a wake-up may be a system call, and each worker takes that lock.
+// Send wakes the workers after it has released the lock: each worker takes it, and a wake-up is slow.
 func (p *sessionPool) Send(ids []uint32) {
 	sessions, newCount := p.reserveSessions(ids)
 	for index, session := range sessions {

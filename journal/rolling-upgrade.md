@@ -24,6 +24,9 @@ The archive protocol is not negotiated, so the check requires the same one. A re
 
 `TestRollingUpgradeFromTheBase` takes about 35 s and its two builds. `BenchmarkRollingUpgrade` measures the pause, which a busy machine can stretch.
 
+At 3,000 payments/s and 2 million wallets, with 12 nodes on four shared Xeon vCPUs, the longest pauses of three runs were 79, 66 and 98 ms, and no payment was resent.
+Verifiers get payments only under a heavy load, so they were checked by hand: at 25,000/s, a gateway of each build sent over 39,000 payments through a verifier of each build.
+
 **What it found.**
 
 - The first version sent 200 single payments a second, and missed a real change: a new section that only batches of 8 or more payments have. A run at 3,000/s left a gateway of the base stale for ever.

@@ -59,8 +59,12 @@ A model that did not write the exports attacked them. Each row has a test that f
 The chains of v0.1.0, d2651fa and 872b478 exported with the balances that the API gives. They did so again after the activation of version 2 and changes of two producer keys, the fee account and the base fee, both resumed and from the genesis.
 That was a single run, and is no test of the repository. `test/export` passed as root, as `nobody`, and beside six busy loops on its three cores. Its hold of 3 s could have expired before a slow submission, and now has 10 s.
 
+`BenchmarkLargeBlocks`, with blocks of 100,000 payments, loaded 167,000, 179,000 and 173,000 payments/s into PostgreSQL 15 with its default settings, on a busy Xeon of 29 cores.
+A devnet at 5,000 payments/s was followed with a lag of 2.4 to 2.8 s from the block's time.
+
 ## What is left
 
+- No run has followed a live chain at 100,000 payments/s, or while a large snapshot was written. The webhooks' rate is not measured.
 - An export starts at the genesis. A chain that is already pruned, without an object storage, cannot be exported.
 - Neither command has metrics. Each endpoint syncs its file once or twice for each block, and looks at every payment.
 - A gateway can delay an export by two minutes at a time with a slow response. It can stop one with a key change that a quorum has approved and nobody has recorded, as it can any verifier of proofs.

@@ -96,3 +96,17 @@ A radix sort from the most significant bits was no faster for a whole block than
 In a profile at 200,000 payments/s, building and sorting the items of a block took 1.3 of the history's 1.8 µs per payment. Each kind is now sorted by itself, a busy address is set aside in one pass, and
 duplicates are dropped per payment. `BenchmarkIndexing/build` fell from 626 to 700 ns to 497 to 645 ns, in four alternating runs on one core of the busy machine. A cache of 16,384 address keys was slower than one of 4,096 in three of them.
 What remains is mostly SHA-256 of the addresses. A cheaper key needs a second kind of file, because a pruned index cannot be built again.
+
+## All tasks at 500,000 payments/s
+
+`go test ./internal/storage/archive -run '^$' -bench SustainedPeak -benchtime 1x -sustained-blocks 40` runs the writer, the merges, a scrub and a flood of lookups together, and stores 104 MB/s.
+The machine had 29 Xeon cores at a load average of 62 to 80, and a disk that others used. The two rows did not alternate.
+
+| The scrub's pacer | Blocks that waited | Most pages of a lookup | Scrubbed MB/s | Lookups/s |
+| --- | --- | --- | --- | --- |
+| Sleeps after each chunk | 0 | 39, 35, 39 | 51, 124, 77 | 4,500, 6,900, 4,700 |
+| **Credits a late timer to the next pause** | 0 | 34, 36, 37 | 163, 126, 122 | 7,200, 6,100, 5,600 |
+
+A pause takes about 1 ms at this rate. Without a disk, the credit alone raised the pace from 183 to 206 MB/s of the intended 208. The rest of the difference may be the other load.
+40 s reach only the first merges, so the later ones are still shown by `growthModel` alone. Lookups have a budget of measured time, which a busy machine uses up sooner.
+At 3,000 payments/s, `BenchmarkRejoin` served 9,600, 12,400 and 9,300 a second on the same machine.

@@ -40,7 +40,7 @@ Only the chosen ones were built.
 The sealer's only new work is to append the key of each deleted record to a bounded log. If that overflows, the delta has all records.
 
 A delta holds values, so one that began before a snapshot applies on top of it. The two writers therefore need no coordination, and deltas go on during the 45 s of a snapshot.
-Accounts are named by index, which makes a change 13 bytes. Two checks cost almost nothing, and turn a bug in this scheme into a replay: a checksum of the addresses, and the total supply. Neither covers the records.
+Accounts are named by index, which makes a change 13 bytes. Two checks cost almost nothing, and turn a bug in this scheme into a replay: a checksum of the addresses, and the total supply. Neither covers the records, so a checksum of the whole state was added later.
 
 ## Results
 
@@ -85,10 +85,42 @@ A model that did not write the deltas or the parallel load of a snapshot read bo
 
 It found one stall that the benchmark cannot show, because its snapshot never ends: the release after a snapshot recycled all 700,000 chunks of the journal in one call of the sealer. That is now bounded.
 
+A faster update of asset balances then made deltas lack changes, which [loss-132](loss-132-delta-lacks-replayed-balances.md) describes. So each delta now ends with a checksum of the whole state.
+
+| Scan of a delta | For each account | One delta of 100 million, and beside a snapshot | Blocks to replay |
+| --- | --- | --- | --- |
+| Copy each account, then take the checksum (c9a725d5) | 32 ns | 3.3 s, 7.5 s | 15 |
+| **Take it in place, with five products instead of eight in series** (37ddb064) | 10 ns | 1.7 s, 3.4 s | 9 |
+
+### The page faults of a snapshot
+
+The goroutine of a snapshot now touches new chunks for the journal, and puts them into its pool (bd99c917). Three alternating runs with 16 million wallets, on three cores of a machine with a load average of 60 to 80:
+
+| Delay of a batch, in ms | Median: idle | Median: snapshot | p99: idle | p99: snapshot |
+| --- | --- | --- | --- | --- |
+| Without | 0.28, 0.29, 0.33 | 0.67, 0.44, 0.63 | 0.7, 0.8, 3.8 | 81, 1.3, 4.2 |
+| With | 0.41, 0.48, 0.28 | 0.28, 0.46, 0.29 | 9.4, 5.5, 0.6 | 0.9, 2.9, 1.2 |
+
+The median no longer moves at that size. The p99 shows only the other processes of that machine. With 100 million wallets, one run on the same cores moved the median from 0.31 to 0.48 ms and the p99 from 0.65 to 2.3 ms.
+A delta alone gave 1.5 ms there: the sealer, both writers and the collector shared three cores. **So the target for the p99 is not shown.**
+
+### A start from the disk
+
+The same run, with no file in the page cache, on a shared disk that read 1.0 to 1.3 GB/s:
+
+| Step, in seconds | Three starts |
+| --- | --- |
+| Snapshot, 6 GB | 5.6, 4.8, 6.2 |
+| 26 deltas, 1.8 GB, and the checksum | 3.5, 3.8, 4.4 |
+| Replay of 4.5 million payments | 1.3, 1.4, 1.7 |
+| Whole | **10.4, 10.0, 12.3** |
+
+That just misses 10 s, at the worst moment of a chain with 500,000 payments/s.
+
 ## What remains
 
-- Time a whole node of 100 million wallets from a cold disk, and the p99 at a client. The benchmark has no entry store, index or network.
-- Remove the snapshot's page faults: let its reader touch chunks for the journal, or merge the next snapshot from the previous one and its deltas, which retains no journal.
+- Time a whole node of 100 million wallets on a quiet machine, and the p99 at a client. The benchmark has no entry store, index or network.
+- Each delta's read begins only when the one before has been applied, so the deltas take twice the disk's time.
 - New accounts and records of a delta are applied on one core. A load that mostly writes records gains little, and was not timed.
 - A process test that reaches a delta without a changed constant.
 - A gateway without stored state, or a producer with an empty disk, still downloads 6 GB.

@@ -102,7 +102,7 @@ The goroutine of a snapshot now touches new chunks for the journal, and puts the
 | With | 0.41, 0.48, 0.28 | 0.28, 0.46, 0.29 | 9.4, 5.5, 0.6 | 0.9, 2.9, 1.2 |
 
 The median no longer moves at that size. The p99 shows only the other processes of that machine. With 100 million wallets, one run on the same cores moved the median from 0.31 to 0.48 ms and the p99 from 0.65 to 2.3 ms.
-A delta alone gave 1.5 ms there: the sealer, both writers and the collector shared three cores. **So the target for the p99 is not shown.**
+A delta alone gave 1.5 ms there: the sealer, both writers and the collector shared three cores. An idle cluster that an aborted test had left behind ran on them too, during all runs of this section and the next. **So the target for the p99 is not shown.**
 
 ### A start from the disk
 

@@ -23,3 +23,21 @@ So a takeover costs 150 ms and about six writes, and **a disk whose writes take 
 An earlier promise can lock the candidate out of the running epoch, if its voter restarts before its write. A leader of five already freed such a follower by a handover to itself. One of three now does too, which `leader_priority` needs anyway, because the preferred leader never hands over.
 
 A candidate that heard the old leader again during those writes withdrew, although a quorum had promised. Nobody could then commit until the old leader stepped down, about 600 ms later. The seeds with slow links found that in 4 of 700 runs. Such a candidate now opens its epoch.
+
+## Saturated cores
+
+`five-two-lost` at 200 payments/s, with 22 nodes on four cores that simulator runs and other jobs kept busy. That load varied, so the rows are not strictly comparable.
+
+| Build | Longest pause, ms |
+| --- | --- |
+| Before the distance settings | 727, 1,154 |
+| With overlapping reads of any slow log | 1,088, 190, 1,299 |
+| With those only between distant sites | 199, 243, 185, 658, 361, 175 |
+
+In the runs that were read, the long pauses followed a heal or a resume, not a loss. In one, the log's round trip rose to 145 ms for all producers, and their breakers opened. The likely cause is the burst of withheld messages, and then
+every producer's search for another gateway. That is not traced further, and is open.
+
+## A seed that is not explained
+
+At 19feea9d, seed 1,110,000,440,002 has no view with a new block for over 1.5 s. It has the default bound and light gateways. A solo survivor learns of final blocks that it cannot fetch, and its own view stops following its seals,
+which stay on time. That resembles the documented limit of a survivor that waits for a final block. It was not checked on an earlier build, which lacks that range of seeds.

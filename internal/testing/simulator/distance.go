@@ -93,6 +93,8 @@ func (c *cluster) requireTurns(expected nodeSet) {
 // minority loses them once its links are slow.
 func (c *cluster) requireRotation() {
 	c.requireRecovery()
+	// The verdict on the last fault, such as a pause, follows its end.
+	c.runFor(maxSlowLeadDuration)
 	c.require(CheckRotation, fitnessTimeout, func() string {
 		isUnfit := func(n *node) bool { return !n.getProducerStatus().IsFit }
 		if index := slices.IndexFunc(c.nodes[:c.producerCount], isUnfit); index >= 0 {

@@ -54,6 +54,23 @@ With the changes up to 6814244a, that gateway's total fell from 20.4 to 17.0 µs
 **What is left.** Of the 0.92 µs, about 0.3 reads and decrypts the bytes, 0.25 is the ledger, and 0.25 is the fixed cost of messages. A gateway wakes about 2,000 times a second, which took 90 ms of each second on the Xeon, a quarter of it in Go's scheduler.
 In the path of its own payments no function has over 0.4 µs.
 
+## Other loads
+
+Three runs each on the same kind of machine. Steal time is in core-seconds, and spoiled most runs of d2af1fb1.
+
+| Load | Commit | p50 / p99, ms | Steal time |
+| --- | --- | --- | --- |
+| 400,000/s for 10 s | 91b162d8 | collapsed; collapsed; 192 / 990 on 27 cores | 48; 4; 1 |
+| 100,000/s for 8 s | 91b162d8 | 13.8 / 23.1; 13.3 / 23.4; 12.2 / 22.8 | Not recorded |
+| One sender on one WebSocket, 250,000/s for 6 s | d2af1fb1 | collapsed; 63 / 331; 36 / 84 | 213; 1; 0 |
+| HTTP batches of 100, 300,000/s for 6 s | d2af1fb1 | collapsed; collapsed; 70 / miss | 163; 93; 77 |
+
+The best run at 400,000/s confirmed 310,000 payments in its first second, and about 400,000 from the fourth on. The likely cause is the growth of the heaps, to 20 GiB in all. The batches had no quiet run, so their limit is unknown.
+
+**Wrong guess: the spacings set the p99 at 100,000/s.** `experiments/gatewaycost/submit-spacing.patch` spaces Submits by 2 ms at that rate, in place of 4. It ran alone, and with batches 2.5 ms apart.
+Only two of the nine runs had no steal time: 13.3 / 24.9 ms on 12.5 cores without either change, and 11.3 / 24.2 ms on 14.7 cores with both. The median gained the expected 2 ms, and the tail too little to pay for two cores, so neither is kept.
+The next suspects are the seal and the handover, which were not traced.
+
 ## The default stays twelve ledgers
 
 Light gateways would save about 7 µs of a payment, or two cores at 300,000/s. They are still not the default of `devnet up` or `init`:

@@ -73,4 +73,13 @@ Four shared cores at 40,000/s, with the least rate lowered so that these blocks 
 | Not paced | 72, 63, 48 | 46/79, 39/73, 42/66 |
 | Paced | 38, 29, 72 | 19/35, 13/29, 19/45 |
 
+The default devnet on the EPYC machine at 300,000/s, 10 s from a cold start, alternating. The first run in the fresh machine was that of 4142da0d.
+
+| | p99, ms | Steal, core-seconds | p50/p99 50 ms after a seal |
+| --- | --- | --- | --- |
+| Not paced (4142da0d) | collapse, 139, 81 | 13, 13, 2 | none, 61/124, 38/92 |
+| Paced (f5be1049) | 70, 54, 97 | 1, 3, 15 | 33/81, 28/56, 44/110 |
+
+At similar steal time the p99 fell by about a quarter, for the same CPU time. Five producers were not measured again.
+
 What remains after a seal is the encoding of the block record, and the bench's own fetch of the block, which costs one gateway 0.45 µs a payment.

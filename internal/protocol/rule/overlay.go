@@ -140,28 +140,39 @@ func (x *Executor) getBalance(owner *common.Address, asset uint32) *uint256.Int 
 // moveFunds adds a transfer if from can pay it, or if that failure is deferred. memo is a part of the input of a call.
 func (x *Executor) moveFunds(from, to *common.Address, asset uint32, amount *uint256.Int, memo []byte) error {
 	available := x.getBalance(from, asset)
-	switch {
-	case !available.Lt(amount):
-		available.Sub(available, amount)
-	case *from == x.result.Sender && !x.hasMovedFrozenFunds:
-		return x.newFundsError(from, asset, *amount, *available)
-	default:
-		x.deferError(x.newFundsError(from, asset, *amount, *available))
+	if available.Lt(amount) {
+		failure := fundsError{*from, *from == x.result.Sender, asset, *amount, *available}
+		if failure.isSender && !x.hasMovedFrozenFunds {
+			return failure
+		}
+		x.deferFundsError(&failure)
 		available.Clear()
+	} else {
+		available.Sub(available, amount)
 	}
 	x.addTransfer(from, to, asset, amount, memo)
 	return nil
 }
 
-func (x *Executor) newFundsError(from *common.Address, asset uint32, amount, available uint256.Int) error {
+// fundsError is a failed debit. It has its text only on demand, because a deferred one must take no measurable time.
+type fundsError struct {
+	owner             common.Address
+	isSender          bool
+	asset             uint32
+	amount, available uint256.Int
+}
+
+func (fundsError) Unwrap() error { return ErrInsufficientFunds }
+
+func (e fundsError) Error() string {
 	unit := "the native asset"
-	if asset != 0 {
-		unit = "asset " + effects.GetAssetAddress(asset).Hex()
+	if e.asset != 0 {
+		unit = "asset " + effects.GetAssetAddress(e.asset).Hex()
 	}
-	if *from != x.result.Sender {
-		return fmt.Errorf("%w: %s cannot pay %s of %s", ErrInsufficientFunds, from.Hex(), amount.Dec(), unit)
+	if !e.isSender {
+		return fmt.Sprintf("%s: %s cannot pay %s of %s", ErrInsufficientFunds, e.owner.Hex(), e.amount.Dec(), unit)
 	}
-	return fmt.Errorf("%w: balance %s, needed %s of %s", ErrInsufficientFunds, available.Dec(), amount.Dec(), unit)
+	return fmt.Sprintf("%s: balance %s, needed %s of %s", ErrInsufficientFunds, e.available.Dec(), e.amount.Dec(), unit)
 }
 
 // addTransfer adds a transfer whose amount has been debited or minted. The supply bounds the receiver's balance.

@@ -9,7 +9,8 @@ import (
 
 // A refusal is free and leaves no trace, so one that depended on another account's funds would let a spender or the
 // authority read them. Such a failure is therefore deferred: the calls continue as if they had the funds, and every
-// other failure comes first. A payment that reaches the deferred one would otherwise have executed.
+// other failure comes first. A payment that reaches the deferred one would otherwise have executed. A failed debit
+// also takes the time of any other.
 
 // errOtherFunds names no call, account or amount, which would show which of several debits has failed.
 var errOtherFunds = fmt.Errorf("%w: the calls do not fit the funds of another account", ErrInsufficientFunds)
@@ -22,11 +23,21 @@ type deferral struct {
 	hasMovedFrozenFunds bool
 	// deferredError is the first failure that depends on debitedAccounts.
 	deferredError error
+	// failedDebit is the memory of a deferredError from deferFundsError.
+	failedDebit fundsError
 }
 
 func (d *deferral) deferError(err error) {
 	if d.deferredError == nil {
 		d.deferredError = err
+	}
+}
+
+// deferFundsError is deferError without an allocation.
+func (d *deferral) deferFundsError(failure *fundsError) {
+	if d.deferredError == nil {
+		d.failedDebit = *failure
+		d.deferredError = &d.failedDebit
 	}
 }
 

@@ -2,6 +2,7 @@ package rule_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -98,4 +99,33 @@ func TestEstimateShowsTheLackOfFundsToTheOwner(t *testing.T) {
 	_, err = c.send(bob, take)
 	require.ErrorIs(t, err, rule.ErrInsufficientFunds)
 	require.Equal(t, probedAmount-1, c.getBalance(dollar, alice))
+}
+
+// newDebitEstimate returns a function by which bob estimates the greatest number of debits of alice, each of 1.
+func newDebitEstimate(t testing.TB, balance int) func() {
+	calls := slices.Repeat([]envelope.Call{newCall(dollar, "transferFrom", alice, bob, 1)}, envelope.MaxCallCount)
+	c := newTestChain(t, nil)
+	c.createDollar(balance)
+	c.mustSend(alice, newCall(dollar, "approve", bob, len(calls)))
+	isReadable := func(address common.Address) bool { return address == bob }
+	return func() {
+		_, err := rule.DryRun(c, c.getBlock(), &envelope.Envelope{Calls: calls}, bob, &bob, isReadable)
+		require.NoError(t, err)
+	}
+}
+
+// Any work that only a failed debit does could be timed over a network. The race detector adds random allocations.
+func TestEstimateDoesTheSameWorkForAnyBalance(t *testing.T) {
+	funded := testing.AllocsPerRun(20, newDebitEstimate(t, envelope.MaxCallCount))
+	require.Less(t, testing.AllocsPerRun(20, newDebitEstimate(t, 0)), funded+envelope.MaxCallCount/4)
+}
+
+func BenchmarkEstimateOfDebits(b *testing.B) {
+	for _, balance := range []int{0, envelope.MaxCallCount} {
+		b.Run(fmt.Sprint("balance=", balance), func(b *testing.B) {
+			for runEstimate := newDebitEstimate(b, balance); b.Loop(); {
+				runEstimate()
+			}
+		})
+	}
 }

@@ -5,10 +5,10 @@ No run showed a lost final block, a payment that executed twice, a preconfirmati
 
 | ID | State | Bug |
 | --- | --- | --- |
-| [client-85](client-85-only-call-is-a-repeat.md) | open | The only call for a payment gets `already known`. |
-| [client-86](client-86-lagging-node-marks-no-repeat.md) | open | A node that lags omits `duplicate`. |
-| [client-87](client-87-displaced-call-is-a-duplicate.md) | fixed | The only call for a displaced payment got `duplicate`. |
-| [api-34](api-34-stale-mark-begins-late.md) | open | `stale` begins late. |
+| [client-85](bugs/client-85-only-call-is-a-repeat.md) | open | The only call for a payment gets `already known`. |
+| [client-86](bugs/client-86-lagging-node-marks-no-repeat.md) | open | A node that lags omits `duplicate`. |
+| [client-87](bugs/client-87-displaced-call-is-a-duplicate.md) | fixed | The only call for a displaced payment got `duplicate`. |
+| [api-34](bugs/api-34-stale-mark-begins-late.md) | open | `stale` begins late. |
 
 ## Promises checked
 

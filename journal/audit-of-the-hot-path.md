@@ -6,8 +6,8 @@ The vector recovery, the request parsers, origins, the leader's pipeline, record
 
 | Bug | Found by |
 | --- | --- |
-| [loss-53](loss-53-shedding-drops-an-abandoned-payment.md), [crash-41](crash-41-abandoned-envelope-in-the-buffer.md), [client-88](client-88-light-gateway-refuses-an-overtaking-payment.md), [crash-42](crash-42-subscriptions-exhaust-a-light-gateway.md) | Reading |
-| [promise-47](promise-47-light-gateway-shows-a-preconfirmation-without-the-log.md) | The audit rig |
+| [loss-53](bugs/loss-53-shedding-drops-an-abandoned-payment.md), [crash-41](bugs/crash-41-abandoned-envelope-in-the-buffer.md), [client-88](bugs/client-88-light-gateway-refuses-an-overtaking-payment.md), [crash-42](bugs/crash-42-subscriptions-exhaust-a-light-gateway.md) | Reading |
+| [promise-47](bugs/promise-47-light-gateway-shows-a-preconfirmation-without-the-log.md) | The audit rig |
 
 The first three need a large payment and a second rare event. The simulator holds no payment, seldom buffers one, and does not model the reads that a light gateway forwards.
 

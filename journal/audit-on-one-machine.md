@@ -14,7 +14,7 @@ Neither run was repeated. No check found a violation, but `heartbeats` had only 
 | Kill / stop / pause / wipe / corrupt disk | 45 / 17 / 22 / 29 / 18 | 42 / 18 / 21 / 34 / 22 |
 | Cut / one-way cut / delay / loss / freeze | 48 / 13 / 19 / 19 / 17 | 39 / 15 / 23 / 15 / 23 |
 | Faults that the guard skipped | 7 | 2 |
-| Payments with only a provisional receipt that were lost with a disk, which is [allowed](loss-9-accepted-on-two-disks.md) | 1,277 | 1,484 |
-| Null receipts of final payments from a node without a quorum, which is [promise-9](promise-9-answers-of-the-solo-side.md) | 13 | 22 |
+| Payments with only a provisional receipt that were lost with a disk, which is [allowed](bugs/loss-9-accepted-on-two-disks.md) | 1,277 | 1,484 |
+| Null receipts of final payments from a node without a quorum, which is [promise-9](bugs/promise-9-answers-of-the-solo-side.md) | 13 | 22 |
 
 For the first run, `audit check --corruptions` reported all 35 corruptions of the record that it tried. It was not run for the second.

@@ -13,14 +13,14 @@ needs a majority of the brokers, so the command stores a generation on them, bel
 The flag that the fence is unknown is itself stored, because a repair fills the disk before the third answer may come. A peer with that flag does not count, or two wipes would undo the fence.
 A new chain's brokers are initialized like its producers, so three of five still suffice at the first start.
 
-**Cost.** This reverses a part of [crash-19](crash-19-three-brokers-after-restart.md): with one disk lost and two brokers down, preconfirmations wait for a fourth broker.
+**Cost.** This reverses a part of [crash-19](bugs/crash-19-three-brokers-after-restart.md): with one disk lost and two brokers down, preconfirmations wait for a fourth broker.
 That is three faulty brokers of five. In containers, whose brokers start on empty volumes, the first start needs all of them.
 
 A model that reviewed this found no safe way around that cost. A wiped broker that hears two intact, unfenced peers has the same inputs whether or not the two silent ones hold a fence,
 so it cannot tell that the chain has had no recovery. Producers and gateways cannot refuse in its place, because those that are cut off with it have not heard of the fence either.
 On real processes, preconfirmations went on after a full restart with three brokers, after a wipe with one broker down, and after two wipes at once. They paused only after a wipe with two down.
 
-The value of the fence is explained in [crash-37](crash-37-late-fence-passes-the-plan.md).
+The value of the fence is explained in [crash-37](bugs/crash-37-late-fence-passes-the-plan.md).
 
 **Limit.** A disk that is silently rolled back to before its fence looks intact. It takes the fence from the first peer that has it, but can ack meanwhile beside the two brokers that missed it.
 Requiring three peers at every start would bring back all of crash-19. The revocation of the lost producers' TLS keys covers that case.

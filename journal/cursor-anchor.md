@@ -25,4 +25,4 @@ The barrier check failed 6 seeds of the test of readers that switch gateways. It
 
 ## Open
 
-See [api-13](api-13-cursors-after-restore.md) for cursors of version 1, and page cursors whose block is pruned.
+See [api-13](bugs/api-13-cursors-after-restore.md) for cursors of version 1, and page cursors whose block is pruned.

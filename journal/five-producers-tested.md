@@ -2,7 +2,7 @@
 
 By somebody who did not write them. All real processes ran on four cores of a busy machine with one shared disk.
 
-**Found:** [ops-37](ops-37-failed-upgrade-blocks-the-way-back.md), [ops-38](ops-38-way-back-past-a-pending-activation.md), [ops-39](ops-39-placement-ignores-light-gateways.md) and [promise-50](promise-50-no-handover-behind-a-faulty-relay.md). The audit rig also showed promise-47. No run lost data.
+**Found:** [ops-37](bugs/ops-37-failed-upgrade-blocks-the-way-back.md), [ops-38](bugs/ops-38-way-back-past-a-pending-activation.md), [ops-39](bugs/ops-39-placement-ignores-light-gateways.md) and [promise-50](bugs/promise-50-no-handover-behind-a-faulty-relay.md). The audit rig also showed promise-47. No run lost data.
 
 ## Promises
 

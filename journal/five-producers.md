@@ -12,7 +12,7 @@
 | `restart_nodes` | Needed every other producer | Needs a quorum without the node, so five can be maintained while one is down |
 | A replaced disk's readiness | Compared its proofs with every peer. With another of five down, it voted but never became ready, and refused backups. | Three peers suffice if their own histories are complete. Counting any three would miss a certificate whose holders are two replaced disks and the silent peer. |
 | The status page | Drew a rotation of three. Only a screenshot showed that. | Takes the number from the genesis |
-| Fitness to lead | Compared a producer with its slowest peer | [promise-48](promise-48-two-slow-producers-excuse-each-other.md) |
+| Fitness to lead | Compared a producer with its slowest peer | [promise-48](bugs/promise-48-two-slow-producers-excuse-each-other.md) |
 | The planner of `zanzibar recover`, configuration changes, `zanzibar check` | Already asked `membership`, or counted nodes | Unchanged, and now tested with five |
 
 ## Sites
@@ -23,7 +23,7 @@ A site is only a name in the topology. No node reads it, because the protocol al
 ## The pause was in the return, not in the loss
 
 The scenarios first had the target `preconfirmations_back`, which times the first preconfirmation after a fault. It was always met: 150 to 300 ms, also when the leader and its successor were lost together.
-A new target, the longest pause anywhere in the run, showed 740 ms. It came about 230 ms after two producers that were cut off had returned: [promise-49](promise-49-returning-producers-stall-the-log.md).
+A new target, the longest pause anywhere in the run, showed 740 ms. It came about 230 ms after two producers that were cut off had returned: [promise-49](bugs/promise-49-returning-producers-stall-the-log.md).
 
 ## Results
 

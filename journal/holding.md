@@ -31,7 +31,7 @@ A mild overload may never leave that state, because each gateway starts again wi
 ## What it leaves
 
 - A stall of all producers also fails some routes, whose payments are then checked twice: 2 to 4% of all in the runs with stops.
-- Senders that spread over gateways still collapse in a lasting overload. That is [crash-18](crash-18-overload-with-several-gateways.md).
+- Senders that spread over gateways still collapse in a lasting overload. That is [crash-18](bugs/crash-18-overload-with-several-gateways.md).
 
 ## Next: one queue per sender
 

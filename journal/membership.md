@@ -42,7 +42,7 @@ A gateway's freshness snapshot grew by about 300 bytes, and building it takes 3%
 A producer checks its own state before a vote, an open, a commit, a finalization and a certificate, and a broker before an ack. Each check uses only local state.
 Where a message could have made one fail, the input is now dropped: an ack whose prefix is not the entry's, a final position that names no seal, an extension that lacks the best tip, and an epoch that would wrap around.
 
-Two fuzzers let nodes lie. Neither tripped an assertion, in 3,000 and 1,500 seeds. Three of the latter ended early, because the lies forked the final chain and the model of the archive holds only one. The one in the simulator found [three other ways to stop a node](crash-40-wrong-final-position.md).
+Two fuzzers let nodes lie. Neither tripped an assertion, in 3,000 and 1,500 seeds. Three of the latter ended early, because the lies forked the final chain and the model of the archive holds only one. The one in the simulator found [three other ways to stop a node](bugs/crash-40-wrong-final-position.md).
 `TestMutations` turns the assertions off for its other cases, which would otherwise all end in a panic and no longer test the simulator's checks.
 
 ## Five producers in the simulator

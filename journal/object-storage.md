@@ -19,7 +19,7 @@ Local lookups did not change. They answer "pruned", and the request is then repe
 ## What a signature does not show
 
 After a recovery that lost blocks, the storage holds validly signed blocks and index files of the replaced chain. So an object of an earlier generation is served only if the index has its hash,
-indexing follows the hash links backward from a stored block, and a start drops each index file whose last block is not the chain's. [loss-54](loss-54-objects-of-a-replaced-chain.md) and [security-31](security-31-storage-block-that-is-not-final.md) closed the gaps in that.
+indexing follows the hash links backward from a stored block, and a start drops each index file whose last block is not the chain's. [loss-54](bugs/loss-54-objects-of-a-replaced-chain.md) and [security-31](bugs/security-31-storage-block-that-is-not-final.md) closed the gaps in that.
 
 ## Wrong guesses
 

@@ -24,7 +24,7 @@ An own payment allocated 2.9 KB in 15 objects, and now 1.85 KB in 8.5: the diffe
 
 ### Releasing a payment
 
-A gateway must send a payment again if a void removes it, which is why it tracked each one until finality. With [origins](client-85-only-call-is-a-repeat.md#fix), the reverted batch says which payments were this process's, so the tracker
+A gateway must send a payment again if a void removes it, which is why it tracked each one until finality. With [origins](bugs/client-85-only-call-is-a-repeat.md#fix), the reverted batch says which payments were this process's, so the tracker
 remembers one pointer per batch. A revert recovers them at once. That decodes and tracks at most two blocks of the gateway's own payments in one step, which was not timed.
 Repeats, large and abandoned payments, and those of an uncommitted seal, are still tracked until they are final.
 

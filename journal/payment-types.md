@@ -50,7 +50,7 @@ a leader judges by the timestamp of a block that may never exist.
 For about 15 minutes the main branch had the lookup but not the indexes. The simulator's new check of answers failed on it, and stock viem saw it too.
 
 I had missed one order: a hash is rejected after a void, because its sponsor is frozen, and the intent then executes with another sponsor. A resend of the first hash said only "permanently rejected".
-`TestResendOfARejectedHashNamesTheOneThatExecutedLater` failed, and the rule now prefers the reason that starts the lookup. The status of that hash still showed only its rejection, so a rejection now [bans the intent](api-35-rejected-intent-executes.md).
+`TestResendOfARejectedHashNamesTheOneThatExecutedLater` failed, and the rule now prefers the reason that starts the lookup. The status of that hash still showed only its rejection, so a rejection now [bans the intent](bugs/api-35-rejected-intent-executes.md).
 
 ## Header blooms
 

@@ -40,4 +40,4 @@ A devnet with 3 gateways on one machine of 32 cores, shared with other work at a
 
 ## Open
 
-An older copy of a journal lacks the later replacements and rows, and pays them again. Only a scan of the chain could detect that. [That scan now exists](client-20-older-journal.md).
+An older copy of a journal lacks the later replacements and rows, and pays them again. Only a scan of the chain could detect that. [That scan now exists](bugs/client-20-older-journal.md).

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[loss-36](loss-36-revocation-loses-final-blocks.md), [loss-37](loss-37-minority-of-restarted-brokers.md), loss-44, loss-45, loss-47 and security-18 were one defect. A running survivor decided what to give up for good,
+[loss-36](bugs/loss-36-revocation-loses-final-blocks.md), [loss-37](bugs/loss-37-minority-of-restarted-brokers.md), loss-44, loss-45, loss-47 and security-18 were one defect. A running survivor decided what to give up for good,
 from timers and from what gateways relayed, and `clear-recovery-mark` saw one disk. One code path had to refuse a thief and believe a dead producer on equal inputs, so each fix moved the failure.
 
 ## Decision
@@ -11,7 +11,7 @@ from timers and from what gateways relayed, and `clear-recovery-mark` saw one di
 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
-| What does an empty producer get? | Only a cleared flag and the promise, or the whole chain | The whole chain: snapshot, final blocks and tail. With only a flag, two replacements form a quorum that lacks the survivor as soon as one rule of the start is bypassed ([loss-13](loss-13-operator-mistakes.md)). It costs one copy of the snapshot for each producer. |
+| What does an empty producer get? | Only a cleared flag and the promise, or the whole chain | The whole chain: snapshot, final blocks and tail. With only a flag, two replacements form a quorum that lacks the survivor as soon as one rule of the start is bypassed ([loss-13](bugs/loss-13-operator-mistakes.md)). It costs one copy of the snapshot for each producer. |
 | Extend or replace the entry store? | Append, or write a new one | A new one, with the old kept beside it. A producer prefers any stored entry of a higher rank, also one that the plan has rejected, and cannot hold two signatures of one hash. Abandoned batches are copied without their opens and seals, so they are resubmitted but cannot win. |
 | Which blocks does the plan call final? | All of best, or only proven ones | Only proven ones. Two different plans, or a lost disk that returns early, then cause an ordinary election and no conflict between final blocks. |
 | Who seals the void blocks? | A running survivor, or each producer offline | Each producer, offline. No election can then run before they exist, and no timer is involved. The price is one fork for each producer. |
@@ -23,9 +23,9 @@ from timers and from what gateways relayed, and `clear-recovery-mark` saw one di
 
 ## What failed
 
-- **Certificates were not enough.** See [security-26](security-26-plan-takes-a-fork-of-retired-keys.md).
+- **Certificates were not enough.** See [security-26](bugs/security-26-plan-takes-a-fork-of-retired-keys.md).
 - **Two empty archives waited for each other.** A block counts as pruned only once every peer says so, and each replacement answered "not here yet". They never copied the pruned index. The plan now carries the oldest retained block.
-- **I assumed that void blocks are cheap.** A backup of a day ago needs 86,400. See [crash-39](crash-39-long-solo-chain-stalls-a-gateway.md).
+- **I assumed that void blocks are cheap.** A backup of a day ago needs 86,400. See [crash-39](bugs/crash-39-long-solo-chain-stalls-a-gateway.md).
 - **The fence erased evidence of damage.** Its write repairs the entry store, after which the broker counted toward the guarantee. `TestDamagedBrokerStaysOutOfTheGuarantee` covers it.
 
 ## Cost

@@ -32,7 +32,7 @@ Verifiers get payments only under a heavy load, so they were checked by hand: at
 - The first version sent 200 single payments a second, and missed a real change: a new section that only batches of 8 or more payments have. A run at 3,000/s left a gateway of the base stale for ever.
   The first guess was a stuck download. The test now also sends envelopes in batches of 32, and fails on that pair of commits.
 - That gateway logged nothing, because failed downloads were logged at debug level. A block that does not decode is now an error in the log.
-- [ops-135](ops-135-old-gateway-waits-for-ever.md).
+- [ops-135](bugs/ops-135-old-gateway-waits-for-ever.md).
 - The status page had each node's release only in a tooltip.
 
 **Not covered.** The next protocol version of the overlay differs only in its number. No release has yet raised the data directory's version at an activation instead of at its start: `RaiseVersion` must then move.

@@ -16,7 +16,7 @@ Two related faults: after a failed `fdatasync`, the backfill's `Finish` synced t
 | How to pass a corrupt header | Search for the next header; search for bodies | Bodies, which also saves the block whose header is corrupt. A payment's data can imitate either, checksums included, so the seal's signature is verified. |
 | After a failed sync | Stop the node; drop the records | Drop them, so the caller writes them again. Stopping alone was not safe: the next start read those records from the page cache, synced, and trusted them. It now reads the disk. |
 
-At first the position of a scrub was not stored, and block files were checked in a random order instead. That [was not enough](loss-14-scrub-restarts.md).
+At first the position of a scrub was not stored, and block files were checked in a random order instead. That [was not enough](bugs/loss-14-scrub-restarts.md).
 
 ## Measurements
 

@@ -2,7 +2,7 @@
 
 **Replaced** by [shedding by nonce](shedding-by-nonce.md). The code is in 7ffedd00.
 
-**Problem.** [crash-18](crash-18-overload-with-several-gateways.md): gateways refused without knowing the sender, so the successors of a refused nonce used up the signature checks.
+**Problem.** [crash-18](bugs/crash-18-overload-with-several-gateways.md): gateways refused without knowing the sender, so the successors of a refused nonce used up the signature checks.
 And one sender at 200,000/s got 80,000 to 151,000/s on idle nodes.
 
 ## The model

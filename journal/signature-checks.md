@@ -71,4 +71,4 @@ Forwarding costs a follower's queue, a link and a second parse, which was 4 µs 
 Each checker measures its time per check, and its probes carry the rate that a third of its cores could serve. Followers get payments only above that rate, or while the leader's route has not kept up.
 A fixed threshold would be wrong by a factor of 40 between a large machine with lanes and a small one without. Waiting until the route is slow would cost a 20 to 40 ms stall about every second.
 
-The price: idle followers do not show that their workers are starved, and a lost leader takes all payments in flight with it. That made [a bug](promise-46-resend-through-the-lost-leader.md) easy to see.
+The price: idle followers do not show that their workers are starved, and a lost leader takes all payments in flight with it. That made [a bug](bugs/promise-46-resend-through-the-lost-leader.md) easy to see.

@@ -69,7 +69,7 @@ func (s *sealer) recordHeldHeight(height uint64) {
 // updateHeightExemption returns the last time at which the producer could not extend the greatest height, or 0. It lacks that height, or has
 // left it for a shorter chain whose leader it cannot inform: a link to a peer is faulty, or a peer has just stopped.
 // Or it follows, and a new height takes a second solo seal on a chain that may lack committed entries.
-// See journal/promise-11-greatest-height.md. The loss of a minority must cause none of these.
+// See journal/bugs/promise-11-greatest-height.md. The loss of a minority must cause none of these.
 func (s *sealer) updateHeightExemption() time.Duration {
 	c := s.cluster
 	if c.forbidsHeightExemptions || c.maxSealGap < promisedSealGap {

@@ -4,7 +4,7 @@
 
 | Test | Cause | Fix |
 | --- | --- | --- |
-| `TestSeedReproducesRun` | It compared results with `==`, and a result points to its violation. So any violation looked like two different runs. It had failed on seed 15, during the work in which [that seed violated the check of views](seal-watchdog.md). That build was not kept, so the link is inferred. | It compares by value. |
+| `TestSeedReproducesRun` | It compared results with `==`, and a result points to its violation. So any violation looked like two different runs. It had failed on seed 15, during the work in which [that seed violated the check of views](../seal-watchdog.md). That build was not kept, so the link is inferred. | It compares by value. |
 | `TestProducerReturnsBeforeItsTurn` | A producer that got the lead within 60 ms of its start had no log gateway yet. Its appends went nowhere, and were resent only after the stall timeout. The p99 was then 40 to 99 ms in 102 of 120 such runs, against a limit of 100, so other random draws could fail it. | The first selection of a gateway resends the open block. The worst p99 of those 120 runs is now under 70 ms. |
 | `TestDegradedQuorum` | With 30% of the messages lost, a follower's replication waits for repeated fetches. It then got the lead, was judged by the mean of those waits, and handed over as unfit within milliseconds. In 1 of 400 seeds that made 7 epochs, where the test allows 6. No seed had a solo epoch. | A leader becomes unfit only while its current delay is over the limit too (`TestWaitBeforeATurnMakesNoLeaderUnfit`). |
 | `TestVoid` | Its setup must cut a link, get a preconfirmation and kill seven processes within one block. That took 42 to 91 ms in 6 runs at a load average of about 90, so only a stall of the machine of nearly a second misses it. | None. An attempt is repeated only if its setup missed the block, never after a failed assertion. |

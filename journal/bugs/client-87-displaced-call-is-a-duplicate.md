@@ -1,6 +1,6 @@
 # client-87: the only `eth_sendRawTransactionSync` for a payment got `duplicate`
 
-**Found by** a model's [audit](audit-after-the-seams.md), twice in one run. The mark is new, so no release has it. A program that trusts it takes a paid purchase for an unpaid one.
+**Found by** a model's [audit](../audit-after-the-seams.md), twice in one run. The mark is new, so no release has it. A program that trusts it takes a paid purchase for an unpaid one.
 
 **Cause.** The leader confirms no copy of that method, so a gateway's only evidence of having sent the original is a copy without a refusal. It resets that count when the payment loses its slot.
 If a producer then submitted the abandoned batch first, nothing showed that the payment had come from this gateway.

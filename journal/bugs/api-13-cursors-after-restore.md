@@ -1,6 +1,6 @@
 # api-13: some cursors resumed silently on a restored chain
 
-**Found by** the model that wrote the [cursors' anchors](cursor-anchor.md), which left these cases open.
+**Found by** the model that wrote the [cursors' anchors](../cursor-anchor.md), which left these cases open.
 
 **Symptom.** After "All producers lost", a client kept lost payments and skipped new ones, with no error.
 

@@ -4,7 +4,7 @@
 
 **Symptom.** Most bugs that lost final blocks needed a retention, a full disk, a restore or a replacement together with a restart. Each feature had only tests of its own, and the simulator has no archive.
 
-**Fix.** `TestFinalPaymentsSurviveMixedStorageFaults` in `test/durability`, which [testing.md](../docs/testing.md#storage-faults) describes. It checks no timing, only answers and recovery within a minute.
+**Fix.** `TestFinalPaymentsSurviveMixedStorageFaults` in `test/durability`, which [testing.md](../../docs/testing.md#storage-faults) describes. It checks no timing, only answers and recovery within a minute.
 
 **On d2651fa** both runs fail at the full disks: no producer is ready a minute after the restarts. An earlier form of the test passed that step and failed in both runs at the backup of the replaced chain.
 

@@ -35,4 +35,4 @@ On real processes, one run each, the survivor kept 23 of 23 final payments: with
 
 The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. It needs no proof that a block is final, so the stored heartbeat and the views of recovering brokers are deleted.
 `TestRecoveryKeepsTheBlocksOnTheDisksOfBrokers` replaces the simulator's tests, the expected failure included.
-On real processes, `TestRecoverKeepsWhatOnlyTheBrokersHold` checks the result of [the command](recovery-command.md).
+On real processes, `TestRecoverKeepsWhatOnlyTheBrokersHold` checks the result of [the command](../recovery-command.md).

@@ -27,7 +27,7 @@ The bound alone was not enough. Simulator, one seed, three sites 75 ms apart eac
 | The ack filter (12 seeds) | 98.4 to 99.3%, 333 to 359 ms | 100%, 308 to 324 ms |
 
 - **The writer's breaker timed one entry at a time**, so its progress was up to two round trips old: 300 ms. It now dates the oldest unacknowledged entry.
-- **A gateway 150 ms from the brokers could not be selected.** The next read followed the answer, and so came too late to renew the proof. Reads now overlap, but only while the other producers are distant too. The first version did so for any slow log, which adds load to starved brokers. See [the pauses on saturated cores](takeover-writes.md#saturated-cores).
+- **A gateway 150 ms from the brokers could not be selected.** The next read followed the answer, and so came too late to renew the proof. Reads now overlap, but only while the other producers are distant too. The first version did so for any slow log, which adds load to starved brokers. See [the pauses on saturated cores](../takeover-writes.md#saturated-cores).
 - **A distant primary gateway stayed primary**, because an ack was late only against its own round trip. With one gateway in each site, that left 94%. A follower now also takes its nearest gateway as the primary of its next turn.
 - **The gateways' ack filter kept only each broker's newest ack.** That of a near broker is a round trip ahead of the commit, and a certificate cannot use it. So the first batches of each turn took a round trip more. The filter now keeps up to 128.
 - **A handover cost a fifth trip.** For 150 ms of every 4 s, the third site's payments went to the old leader and then to the new one. That is 1.25% of all, at over 2.5 round trips, so the target needed the leader to announce its handover.

@@ -26,4 +26,4 @@ and replace the signatures of later entries by those of the retired key. The sur
 
 The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. It takes the keys from the chain's own records, so `linkauth/logged_changes.go` is deleted.
 `TestRecoveryKeepsTheBlocksAfterAKeyChangeThatTheSurvivorMissed` replaces the simulator's tests, the expected failure included, and also replaces the keys of all brokers.
-On real processes, `TestRecoverFollowsKeyChangesThatTheSurvivorMissed` checks the result of [the command](recovery-command.md).
+On real processes, `TestRecoverFollowsKeyChangesThatTheSurvivorMissed` checks the result of [the command](../recovery-command.md).

@@ -1,6 +1,6 @@
 # client-85: the only call for a payment got `already known`
 
-**Found by** a model's [audit](audit-after-the-seams.md), at the end of a partition. The mark is new, so no release has it.
+**Found by** a model's [audit](../audit-after-the-seams.md), at the end of a partition. The mark is new, so no release has it.
 
 **Cause.** Since [client-82](client-82-copies-during-a-takeover.md), a gateway counts only the confirmation of the producer that has sequenced the payment in its view.
 A leader that is cut off confirms the gateway's copy, abandons that batch, and submits the payment to the new leader itself. If the gateway's view never held the abandoned batch,

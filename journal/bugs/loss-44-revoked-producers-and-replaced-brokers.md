@@ -37,4 +37,4 @@ A revocation whose time is in the future also counts as old until then, so a fas
 
 The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. It consults no revocation, so the cutoff and the times in `ca.crt` are deleted. A file with such a time still loads.
 `TestRecoveryKeepsTheBlocksThatOnlyGatewaysHold` replaces the simulator's tests, with none, one and two revocations. Blocks that only gateways hold are still lost if all gateways restart before `collect`.
-On real processes, `TestRecoverKeepsWhatOnlyTheGatewaysHold` checks the result of [the command](recovery-command.md).
+On real processes, `TestRecoverKeepsWhatOnlyTheGatewaysHold` checks the result of [the command](../recovery-command.md).

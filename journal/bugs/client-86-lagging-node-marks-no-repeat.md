@@ -1,6 +1,6 @@
 # client-86: a node that lags marks no repeat of `eth_sendRawTransactionSync`
 
-**Found by** a model's [audit](audit-after-the-seams.md). The mark is new, so no release has it.
+**Found by** a model's [audit](../audit-after-the-seams.md). The mark is new, so no release has it.
 
 **Symptom.** The manual excepted only calls "at the same moment". In the audit's first run, 45 receipts lacked `duplicate` although an earlier call for the same bytes had already succeeded.
 Most began within a millisecond of that success. At a node that was paused or cut off, they began up to 10 s later.

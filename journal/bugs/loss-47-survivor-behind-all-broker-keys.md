@@ -6,6 +6,6 @@
 
 **Cause.** The survivor checked each broker's view with the keys that it knew, so it read nothing, and its fork became final.
 
-**Fix.** [`zanzibar recover`](recovery-command.md) reads the brokers' disks itself, and takes each key from the change records of the chain that it walks.
+**Fix.** [`zanzibar recover`](../recovery-command.md) reads the brokers' disks itself, and takes each key from the change records of the chain that it walks.
 
 **Tests.** `TestRecoverFollowsKeyChangesThatTheSurvivorMissed` in `test/operations`. The finder's script, with the command in place of the old procedure, keeps 131 of 131 final payments.

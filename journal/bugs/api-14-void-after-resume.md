@@ -1,6 +1,6 @@
 # api-14: a merchant that resumes on another gateway misses a payment's `void` event
 
-**Found by** a model reading [reader-fan-out.md](reader-fan-out.md), where 1 of 32 runs still lacked the events.
+**Found by** a model reading [reader-fan-out.md](../reader-fan-out.md), where 1 of 32 runs still lacked the events.
 
 **Cause.** The second gateway never received the abandoned entries, so it can void only their position. Both SDKs passed that event on, and a merchant that handles only payment events saw nothing.
 

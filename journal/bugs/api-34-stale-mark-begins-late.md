@@ -1,6 +1,6 @@
 # api-34: the stale mark begins late
 
-**Found by** a model's [audit](audit-after-the-seams.md). It is fixed. The mark is new, so no release has it.
+**Found by** a model's [audit](../audit-after-the-seams.md). It is fixed. The mark is new, so no release has it.
 
 **Symptom.** About 200 ms into a partition, `/provisional` gave two null receipts and one `accepted` for final payments, without `stale`.
 Three more reads there lacked the mark 307 to 321 ms after two producers were paused. The manual said 250 ms. No such answer was seen on `/`.

@@ -1,6 +1,6 @@
 # crash-18: a lasting overload collapses if senders use several gateways (cause fixed, target missed)
 
-**Found by** a model measuring overload: 23,000 of 250,000 calls a second were served. [overload.md](overload.md#senders-that-use-every-gateway) has the runs and four attempts that failed.
+**Found by** a model measuring overload: 23,000 of 250,000 calls a second were served. [overload.md](../overload.md#senders-that-use-every-gateway) has the runs and four attempts that failed.
 
 **Cause.** Each gateway refuses by itself, so the others admit payments behind the refused nonce. Those use up the signature checks, and expire in the parking table.
 
@@ -21,7 +21,7 @@ Each figure is one run. With the producers on two cores and a surge of 3 s at 20
 **Why it stayed open.** A gateway had to decide once for a batch, which mixes senders that it does not know. So it leaves holes unless the gateways agree on whom to refuse, and
 learning the sender costs the signature check that a refusal must save.
 
-**Fix.** At 10 µs, a gateway that sheds can afford the sender: [sender-queues.md](sender-queues.md). A model then keeps 90% of the capacity. Real processes on four cores did not, so [shedding by nonce](shedding-by-nonce.md) replaced it.
+**Fix.** At 10 µs, a gateway that sheds can afford the sender: [sender-queues.md](../sender-queues.md). A model then keeps 90% of the capacity. Real processes on four cores did not, so [shedding by nonce](../shedding-by-nonce.md) replaced it.
 
 **Test.** `TestOverloadKeepsItsGoodputAndEndsWithItsBacklog` in `internal/gateway`. Four of its six cases fail without the fix.
 It replaces `TestOverloadAdmitsNoPaymentBehindARefusedNonce`, which called the deleted admission by nonce.

@@ -112,8 +112,11 @@ func (t *clientTable) addRequest(rates *clientRates) *Error {
 	if count > getClientShare(int64(t.maxConnectionCount)) {
 		return newShareError("client", "max_connections", t.maxConnectionCount)
 	}
-	return checkShare(int(count), t.portCapacity/4)
+	return checkShare(int(count), t.getRequestPortShare())
 }
+
+// getRequestPortShare returns how many of the port's connections may have a request of one client in progress.
+func (t *clientTable) getRequestPortShare() int { return t.portCapacity / 4 }
 
 func (t *clientTable) removeRequest(rates *clientRates) { rates.requestCount.Add(-1) }
 

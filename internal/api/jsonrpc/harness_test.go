@@ -96,10 +96,14 @@ func newTestServer(options Options) *testServer {
 	return server
 }
 
-// serveOnLoopback also checks that the server holds no budget after its shutdown.
 func serveOnLoopback(t testing.TB, server *Server) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	return serveOnListener(t, server, listener)
+}
+
+// serveOnListener also checks that the server holds no budget after its shutdown.
+func serveOnListener(t testing.TB, server *Server, listener net.Listener) string {
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(socket.Listener{Listener: listener}) }()
 	t.Cleanup(func() {

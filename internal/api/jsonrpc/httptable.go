@@ -156,6 +156,12 @@ func (t *httpTable) startRequest(handle *detachableConn) *Error {
 	return nil
 }
 
+// isCrowded reports whether the busy connections of all clients exceed half of the share of one.
+func (t *httpTable) isCrowded() bool {
+	share := min(getClientShare(int64(t.maxCount)), int64(t.clients.getRequestPortShare()))
+	return t.busyCount.Load() > share/2
+}
+
 // endRequest does nothing unless the connection is busy.
 func (t *httpTable) endRequest(handle *detachableConn) {
 	if handle.entry.state.CompareAndSwap(stateBusy, stateRecent) {

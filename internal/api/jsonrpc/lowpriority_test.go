@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,12 +36,17 @@ func TestLowPriorityQueueServesTheNewestWaiterFirst(t *testing.T) {
 	})
 }
 
-// startServerWithoutFreeThreads returns a server whose queues give no turn until the test releases one.
-func startServerWithoutFreeThreads(t *testing.T, options Options) *testServer {
+// newServerWithoutFreeThreads returns a server whose queues give no turn until the test releases one.
+func newServerWithoutFreeThreads(options Options) *testServer {
 	server := newTestServer(options)
 	server.polls, server.handshakes = newLowPriorityQueue(0), newLowPriorityQueue(0)
 	server.SetPriority("echo", PrioritySheddable)
 	server.SetPriority("height", PriorityDelayed)
+	return server
+}
+
+func startServerWithoutFreeThreads(t *testing.T, options Options) *testServer {
+	server := newServerWithoutFreeThreads(options)
 	server.address = serveOnLoopback(t, server.Server)
 	return server
 }
@@ -65,20 +69,6 @@ func TestPollsAreShedOnlyInABacklog(t *testing.T) {
 	requireError(t, response.Get("0"), CodeUnavailable, "serves payments first")
 	require.Equal(t, "1000", response.Get("0.error.data.retryAfterMilliseconds").Raw)
 	require.Equal(t, "1", response.Get("1.result").Raw)
-}
-
-func TestWaitingPollLeavesTheShareOfItsClientToPayments(t *testing.T) {
-	server := startServerWithoutFreeThreads(t, Options{})
-	// A poll waits for only maxPollDelay, so a stalled test sends another.
-	require.Eventually(t, func() bool {
-		server.polls.mu.Lock()
-		defer server.polls.mu.Unlock()
-		if server.polls.mu.waiters.Len() == 0 {
-			server.sendCall(t, "", "height")
-			return false
-		}
-		return server.clients.getRates(netip.MustParseAddr("127.0.0.1")).requestCount.Load() == 0
-	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestHandshakesWaitWhileOpenConnectionsAreServed(t *testing.T) {

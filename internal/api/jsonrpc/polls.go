@@ -60,10 +60,11 @@ func (e *exchange) delayResponse() {
 	}
 }
 
-// waitAsPoll waits in Server.polls. Meanwhile an HTTP request does not use the share with which its client, such as
-// a load balancer, sends payments. refusal is set if that share is full afterwards.
+// waitAsPoll waits in Server.polls. On a crowded port, an HTTP request meanwhile returns the share with which its
+// client, such as a load balancer, sends payments. That opens its connection to eviction, and refusal is set if the
+// share is full afterwards.
 func (s *session) waitAsPoll() (hadTurn bool, refusal *Error) {
-	if s.conn != nil {
+	if s.conn != nil || !s.server.httpConnections.isCrowded() {
 		return s.server.polls.wait(maxPollDelay), nil
 	}
 	s.server.httpConnections.endRequest(s.httpConn)

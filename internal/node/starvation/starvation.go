@@ -42,6 +42,7 @@ var ErrStarved = errors.New("the gateway lacks CPU time")
 
 // Peer is what another gateway has reported. The zero value is one that did not answer.
 type Peer struct {
+	// IsReady is the result of /readyz/preconfirming. A peer that waits for seals is slower than a starved gateway.
 	IsReady bool
 	Lag     time.Duration
 }

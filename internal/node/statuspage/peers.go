@@ -19,9 +19,9 @@ func FetchPeerGateways(ctx context.Context, endpoints map[string]string, own wir
 	var peers []starvation.Peer
 	for _, node := range fetchReports(ctx, endpoints, map[wire.NodeID]*Node{}) {
 		var peer starvation.Peer
-		if node.Report != nil {
-			peer.IsReady = node.Report.NotReadyReason == ""
-			peer.Lag = time.Duration(node.Report.TimerLag * float64(time.Second))
+		if report := node.Report; report != nil {
+			peer.IsReady = report.NotReadyReason == "" && report.Gateway != nil && report.Gateway.IsPreconfirming
+			peer.Lag = time.Duration(report.TimerLag * float64(time.Second))
 		}
 		peers = append(peers, peer)
 	}

@@ -12,7 +12,8 @@ import (
 // delays the payments of the next block. So that work is spread over the interval. The entry store and the queue have
 // the block meanwhile.
 const (
-	// maxPacedDuration scales with the interval. The flush of the index gets the rest.
+	// maxPacedDuration shrinks with the interval, and the flush of the index gets the rest. It does not grow with it,
+	// because writerStallTimeout and the timeouts of requests do not.
 	maxPacedDuration = 700 * time.Millisecond
 	// minPacedBytesPerSecond stores a small block at once.
 	minPacedBytesPerSecond = 24 << 20
@@ -43,7 +44,7 @@ func (s *Store) newPace(ctx context.Context, block *chain.Block) history.Pace {
 		byteCount += len(entry.Encoded)
 	}
 	duration := time.Duration(byteCount) * time.Second / minPacedBytesPerSecond
-	return newPace(min(duration, s.options.Genesis.Scale(maxPacedDuration)), func() bool {
+	return newPace(min(duration, maxPacedDuration, s.options.Genesis.Scale(maxPacedDuration)), func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		isOnlyBlock := len(s.mu.blocks) == 1 && s.mu.blocks[0] == block

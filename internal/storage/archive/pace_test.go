@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,19 @@ func TestLargeBlockIsPacedUnlessSomethingWaitsForIt(t *testing.T) {
 			require.Equal(t, test.expected, time.Since(startedAt), name)
 		})
 	}
+}
+
+// A full queue makes every producer refuse payments and entries.
+func TestPacedBlockOfALongIntervalIsNoStall(t *testing.T) {
+	const entryBytes = 1 << 20
+	entries := slices.Repeat([]*chain.Entry{{Encoded: make([]byte, entryBytes)}}, chain.MaxBlockByteLimit/entryBytes)
+	block := &chain.Block{Entries: entries}
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{options: Options{Genesis: chain.NewDefaultGenesis()}}
+		s.options.Genesis.BlockIntervalMilliseconds = 10_000
+		s.mu.blocks = []*chain.Block{block}
+		queue := queueSummary{firstBlock: 1, byteCount: chain.MaxBlockByteLimit, progressAt: time.Now()}
+		s.newPace(t.Context(), block)(1)
+		require.False(t, queue.isFull(time.Now()), "paced for %s", time.Since(queue.progressAt))
+	})
 }

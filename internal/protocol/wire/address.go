@@ -3,6 +3,19 @@
 // Delivery is best effort: a message may be lost, or reordered across a reconnection. Any message but
 // Submit and Refusals may also be duplicated: a gateway counts those to know that no copy of a payment is in flight.
 // A message is immutable once it has been sent.
+//
+// A link is a TLS 1.3 connection with the ALPN identifier zanzibar/VERSION/GENESIS/LANE, and takes the newest message
+// version that both sides offer. GENESIS is the first 16 bytes of the hash of block 0, in hex. The lane archive carries
+// HTTP. The lanes peer, log and client carry frames: a big-endian length (4 bytes) and at most 8 MiB. The first frame
+// in each direction is a hello: incarnation (8), attempt (8), uptime in nanoseconds (8), verdict (1) and renewal flag
+// (1). An empty frame is a keepalive. Any other is a type byte and a protobuf message of proto/wire.proto.
+//
+// A receiver skips unknown fields, message types and statement versions. A malformed message closes the link. A relay
+// forwards the field "signed" of a statement as it received it, so unknown fields keep the signature valid.
+//
+// To add a field, tag it with a number that the message has never used, and run "go test ./internal/protocol/wire
+// -update", which rewrites the schema and the golden bytes. That needs no new message version if a node that ignores
+// the field stays correct. The archive's RLP takes no new field: add a method, or serve both path prefixes.
 package wire
 
 import (

@@ -29,9 +29,21 @@ import (
 //
 // A write that forgets the position would make a start load an old value. So the scan also takes a checksum of the whole
 // state, which does not depend on the positions of released changes. See journal/snapshot-deltas.md.
+//
+// The file is deltaMagic, the format version, and the frames of a snapshot. The first holds the RLP of deltaHeader. An
+// empty frame ends each of the sections after it:
+//
+//   - Changed accounts, by index. Each is the number of indexes skipped in its frame and the nonce, as varints, and the
+//     length (1 byte) and the little-endian bytes of the balance. A frame ends with the CRC-32C of their addresses.
+//   - New accounts, and then notices, as in a snapshot, from the base's counts on.
+//   - The keys of deleted records.
+//   - Records, as in a snapshot. A key may also be among the deleted ones.
+//   - The state checksum (8 bytes): the sum, modulo 2^64, of loadChecksum over all accounts and records.
+//
+// A reader refuses a delta that numbers an account differently, or that changes the total supply.
 
 const (
-	// DeltaFormatVersion is the version of the format in docs/formats/ledger.md.
+	// DeltaFormatVersion is the version of the format above.
 	DeltaFormatVersion = 1
 	deltaMagic         = "ZNZBDLTA"
 	// deltaSectionCount counts the changed accounts, the new accounts, the notices, the deleted keys, the records and the

@@ -16,7 +16,18 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// SnapshotFormatVersion is the version of the format in docs/formats/ledger.md. A snapshot of a block of
+// A snapshot holds all accounts, notices and records after one seal. The genesis accounts file is the snapshot at block
+// 0. The file is snapshotMagic, the format version (4 bytes), and frames of at most 8 MiB, as snapshot_frames.go
+// describes. Lengths, versions and the CRC-32C checksums are little-endian. The frames hold, in this order:
+//
+//   - The RLP of snapshotHeader, whose counts end the next two sections.
+//   - Whole results of AppendAccount, in the order of the accounts' creation.
+//   - Whole RLP lists as in a notice entry, in the order of the stream.
+//   - From version 3 on, whole records in the encoding of an account, in any order, and then an empty frame.
+//
+// A reader refuses a duplicate address or key, and balances whose sum exceeds 2^256-1.
+
+// SnapshotFormatVersion is the version of the format above. A snapshot of a block of
 // chain.ProtocolVersion1 is written as changedSnapshotVersion, or without configuration changes as
 // unchangedSnapshotVersion. All have the same layout.
 const SnapshotFormatVersion = 3

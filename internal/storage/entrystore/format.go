@@ -10,6 +10,16 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
+// The first page of a segment is its header. Each record starts on a new page, so a torn write cannot damage an earlier
+// one. Integers are big-endian, checksums are CRC-32C, and numbers in parentheses are sizes in bytes.
+//
+//   - Segment header: segmentMagic, version (4), segment number (8), salt (8), size (8), checksum (4).
+//   - Record header: salt (8), segment number (8), record number (8), first required record (8), payload length (4),
+//     payload checksum (4), checksum (4).
+//   - Payload: length (4) and state, then length (4) and encoding of each entry.
+//
+// journal/rules-of-the-storage.md says when a store counts as damaged.
+
 // FormatVersion is the version of the segment format. Version 1 has the same layout, and its releases read only the
 // entry formats 1 and 2.
 const FormatVersion = 2

@@ -1,7 +1,14 @@
 // Package evidencefile reads and writes the evidence of a recovery from lost producers.
 //
 // An evidence directory holds immutable files whose names follow from their contents, so directories are merged by
-// copying. docs/formats/storage.md describes the format.
+// copying:
+//
+//   - SOURCE.HASH.evidence is magic, FormatVersion (1 byte), and records of a kind (1 byte), a big-endian length (4
+//     bytes) and a value: an entry, the RLP of a certificate, or the JSON of the Summary. HASH is the first 12 bytes of
+//     the file's SHA-256. A gateway serves its memory in this format, at GET /evidence of its admin port.
+//   - BLOCK.HASH.snapshot is a ledger snapshot, named after its seal.
+//   - plan.json has the names of the evidence files, the operator's inputs and the result, which each producer computes
+//     again.
 package evidencefile
 
 import (

@@ -16,6 +16,16 @@ import (
 )
 
 // A block record is a header, a directory with one item per entry, and the RLP encoding of the block.
+// Integers are big-endian, checksums are CRC-32C, and numbers in parentheses are sizes in bytes.
+//
+//   - Header: blockMagic, version (1), number (8), timestamp (8), block hash (32), entry count (4), body length (4),
+//     directory checksum (4), body checksum (4), checksum (4).
+//   - Directory item: offset in the body (4), payments in the block up to and including the entry (4), checksum of the
+//     entry (4).
+//   - Body: an RLP list with one item, the list of the block's entries.
+//
+// A block file, FIRST-LAST.blocks, holds the records of consecutive blocks and then the offset (8) of each.
+// FIRST-RANDOM.active is being appended to, and has no offsets.
 const (
 	blockMagic         = "ZNB"
 	blockHeaderBytes   = 72

@@ -20,6 +20,12 @@ import (
 //   - The directory has the last item of each group. It stays in memory, at 16 bytes per MiB of the file.
 //
 // So a search reads two pages of a file of any size, and one if the fence page is cached.
+// Integers are big-endian, checksums are CRC-32C, and numbers in parentheses are sizes in bytes.
+//
+//   - Item: Key (8), block (5), index in the block (3).
+//   - Page header: checksum (4), item count (4), page index (8).
+//   - Footer: runMagic, version (8), first block (8), last block (8), item count (8), unverifiedHeight (8), directory
+//     checksum (4), checksum (4).
 const (
 	// RunFormatVersion is the only version that is read. Package migration converts the earlier ones.
 	RunFormatVersion = 3

@@ -13,6 +13,8 @@ import (
 // A segment is a finished block file followed by its proof section: one checked record of BlockProofs for each block,
 // a table with their offsets, and the table of the blocks again. So a block file becomes a segment by an append, and
 // both kinds end with the table of their blocks.
+//
+// A checked record is a CRC-32C (4 bytes), a length (4 bytes) and RLP. An offset has 8 bytes. All are big-endian.
 
 const (
 	// SegmentSuffix follows the range in the name of a segment.

@@ -13,7 +13,7 @@ import (
 // Status is the state of a payment, or the grade of a batch or a seal.
 type Status string
 
-// The statuses. docs/sdk.md says what each guarantees.
+// The statuses. docs/outcomes.md says what each guarantees.
 const (
 	StatusUnknown      Status = "unknown"
 	StatusAccepted     Status = "accepted"

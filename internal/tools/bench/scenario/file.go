@@ -1,5 +1,5 @@
 // Package scenario runs timed faults beside a benchmark, proves that they took effect, and compares
-// the results with targets. docs/bench.md describes the file format.
+// the results with targets. docs/bench.md has an example of the file format.
 package scenario
 
 import (

@@ -253,6 +253,8 @@ A link sends a keepalive every 200 ms when idle. After 0.5 s of silence, if the 
 starts a replacement every 75 ms. After 2.5 s of silence the link is closed; that timeout doubles, up to 10 s, for a link that keeps failing.
 `zanzibar_transport_link_up` shows each link.
 
+With the renewal flag of a hello, both sides continue their existing link on the new connection, and read the old one to its end first.
+
 A malformed message closes the link. So does one whose lists would take over 1 MiB plus 12 times its size in memory.
 
 | Type | Messages | Purpose |

@@ -138,3 +138,15 @@ uses at most a quarter of the disk's time. After a restart it continues at the f
 | A delta | It is deleted, and a snapshot is saved. |
 
 Meanwhile the peers answer for the damaged part. [Three alerts](../docs/runbook.md#zanzibarblocksunderreplicated) report blocks with fewer than two good copies, corruption, and an overdue scrub.
+
+## Other files
+
+A producer also keeps its [vote note](../docs/guarantees.md#lost-and-old-disks) in `/dev/shm/zanzibar-UID-GENESIS-NAME`: version (1), length (1), the RLP of the promised epoch and the tip,
+both as on disk and as being written, with a checksum of the data directory's path, and then a checksum (4). Without it, the next start needs more answers.
+Beside a devnet's notes, `zanzibar-UID-GENESIS-devnet` holds the path of its directory.
+
+A running producer creates a deleted directory of `archive/` again within 2 s.
+
+A backup's `manifest.json` has the format version, the genesis hash and the height. Its `checksum.json` is the CRC-32 (IEEE) of all earlier names and contents. A restored directory has no `initialized` file.
+
+A broker's `config-changes-generation.json` has `formatVersion` (1), and the generation for which `zanzibar recover` installed its changes, unless that is 0.

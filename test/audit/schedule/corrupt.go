@@ -9,7 +9,7 @@ import (
 )
 
 // CorruptData overwrites 8 bytes in the first record of the oldest block file of a producer, or else of the oldest
-// entry segment. The offsets lie past the headers in docs/formats/storage.md.
+// entry segment. The offsets lie past the headers that internal/storage/{history,entrystore} describe.
 func CorruptData(dataDirectory string) error {
 	for _, target := range []struct {
 		directory string

@@ -119,10 +119,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [devnet-allocation](devnet-allocation.md): Funding 2 million devnet wallets.
 - [load-generator](load-generator.md): The load generator and the checker.
 - [libraries](libraries.md): One library for each job.
+- [shortening-the-app-manual](shortening-the-app-manual.md): What left the pages for app developers.
 
 ## Tests and audits
 
 - [simulator](simulator.md): The deterministic simulator.
+- [tests-of-each-promise](tests-of-each-promise.md): The tests that check each promise.
 - [ci-duration](ci-duration.md): The duration of the CI.
 - [code-review](code-review.md): A model's review of the code.
 - [reachable-panics](reachable-panics.md): Panics that a message, a file or a disk error can reach.

@@ -7,7 +7,7 @@ These are the internal rules and thresholds, for a block interval of 1 s. They s
 A client may write to one gateway and read from another. So a `pending` read, a null answer and any status that is not permanent wait for a **barrier**: a probe that the gateway sends after the request
 arrived, and that the leader answers only after a quorum has confirmed that it still leads. No clock is involved.
 
-One pure function, `gateway.ResolveStatus`, derives a lookup's [status](../docs/wallet-api.md#statuses) from the node's view, the producers' stored batches and the history. Its callers only weaken the answer: they refuse one from an outdated view, and show `provisional` as `accepted` to stock clients.
+One pure function, `gateway.ResolveStatus`, derives a lookup's [status](../docs/outcomes.md) from the node's view, the producers' stored batches and the history. Its callers only weaken the answer: they refuse one from an outdated view, and show `provisional` as `accepted` to stock clients.
 Every quorum includes a holder of an accepted payment. The function answers `unknown` only after the barrier of a quorum leader, and with one of these from each member of a quorum, from after the request arrived:
 
 - A report of the producer's stored batches, all of which the view contains.

@@ -8,6 +8,7 @@ export { type FollowOptions, followPayments, SubscriptionError } from "./follow.
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { NoProofError, type ProvenPayment, provePayment, verifyPayment } from "./payment.js";
 export { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
+export { withRetryAfter } from "./retryafter.js";
 export {
   OutcomeUnknownError,
   type PaymentCall,

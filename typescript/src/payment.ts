@@ -8,6 +8,7 @@ import { refreshConfigChanges } from "./changes.js";
 import { createObjectDecoder, decodeBoolean, decodeHash, decodeString, decodeUint64, isRecord } from "./decode.js";
 import type { Genesis } from "./genesis.js";
 import { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
+import { addRetryAfter } from "./retryafter.js";
 import { describePlainTransfer, describeTransfers, type PaymentContent } from "./transfers.js";
 
 const retryDelayMilliseconds = 100;
@@ -77,7 +78,8 @@ const decodeStatus = createObjectDecoder({ status: decodeString, finalHeight: de
  * requested again, and NoProofError needs a node whose final height advances during the call.
  */
 export async function provePayment(client: Pick<Client, "request">, genesis: Genesis, hash: Hash): Promise<ProvenPayment> {
-  const request = (method: ProofMethod["Method"]): Promise<unknown> => client.request<ProofMethod>({ method, params: [hash] });
+  const requestOnClient = addRetryAfter(client.request);
+  const request = (method: ProofMethod["Method"]) => requestOnClient<ProofMethod>({ method, params: [hash] });
   const startTime = performance.now();
   let proof: unknown = null;
   let baseline: { finalHeight: bigint; time: number } | undefined;

@@ -5,7 +5,6 @@ import {
   type Client,
   type Hex,
   type LocalAccount,
-  RpcRequestError,
   type TransactionReceipt,
   type TransactionSerializable,
   type Transport,
@@ -13,6 +12,7 @@ import {
 import { prepareTransactionRequest, sendRawTransactionSync } from "viem/actions";
 import type { ReceiptExtension } from "./chain.js";
 import { hasExpiringNonce } from "./envelope.js";
+import { findRefusal, getRetryAfterMilliseconds } from "./retryafter.js";
 
 export type PaymentReceipt = TransactionReceipt & ReceiptExtension;
 
@@ -54,7 +54,6 @@ const defaultTimeoutMilliseconds = 60_000;
 /** Ends within the default timeout, so that a refused payment with an expiring nonce gets its verdict. */
 const defaultValiditySeconds = 45;
 const retryDelayMilliseconds = 250;
-const maxRetryAfterMilliseconds = 10_000;
 const envelopeFields = ["calls", "validAfter", "validBefore", "nonceKey", "feePayer"];
 const codeInvalid = -32000;
 const codeNonceGap = 6;
@@ -103,18 +102,6 @@ async function repeatSend(client: Client, serializedTransaction: Hex, options: S
       await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
     }
   }
-}
-
-function findRefusal(error: unknown): RpcRequestError | undefined {
-  const refusal = error instanceof BaseError ? error.walk((cause) => cause instanceof RpcRequestError) : null;
-  return refusal instanceof RpcRequestError ? refusal : undefined;
-}
-
-/** Returns the pause that an overloaded node asks for, or 0. */
-function getRetryAfterMilliseconds(error: unknown): number {
-  const data = findRefusal(error)?.data as { retryAfterMilliseconds?: unknown } | null | undefined;
-  const milliseconds = data?.retryAfterMilliseconds;
-  return typeof milliseconds === "number" ? Math.min(Math.max(milliseconds, 0), maxRetryAfterMilliseconds) : 0;
 }
 
 /** These refusals hold in every later state. The last ones are about the bytes that the sender has signed. */

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { createClient, custom, fallback, type Hash, numberToHex } from "viem";
+import { createClient, custom, fallback, type Hash, http, numberToHex } from "viem";
 
 import { InvalidProofError, NoProofError, parseGenesis, type ProvenPayment, provePayment, verifyPayment, verifyProof } from "../src/index.js";
 import { checkVectors, type VectorFile } from "./vectors.js";
@@ -126,6 +126,22 @@ test("provePayment outlasts a gateway that lacks the payment", async () => {
     proveThroughNode([...missing, proof], [payment.rawTransaction], [frozen, { status: "final" }]),
   ]);
   assert.deepEqual(results.map(({ hash }) => hash), [payment.hash, payment.hash]);
+});
+
+test("provePayment waits as long as a refusal asks", async () => {
+  const { proof, payment } = secondVector;
+  const error = { code: -32005, message: "overloaded", data: { retryAfterMilliseconds: 400 } };
+  const proofTimes: number[] = [];
+  const fetchFn: typeof fetch = async (_url, request) => {
+    const { method } = JSON.parse(request!.body as string);
+    if (method === "eth_getRawTransactionByHash") return Response.json({ result: payment.rawTransaction });
+    if (method !== "zanzibar_getPaymentProof") return Response.json({ result: [] });
+    proofTimes.push(performance.now());
+    return Response.json(proofTimes.length > 1 ? { result: proof } : { error });
+  };
+  await provePayment(createClient({ transport: http("http://gateway.invalid", { fetchFn }) }), genesis, payment.hash);
+  // A timer may fire a millisecond early.
+  assert.ok(proofTimes[1]! - proofTimes[0]! >= error.data.retryAfterMilliseconds - 2);
 });
 
 test("provePayment refuses a retired key that another gateway reports", async () => {

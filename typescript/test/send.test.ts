@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createWalletClient, type Hex, http, pad } from "viem";
+import { createPublicClient, createWalletClient, type Hex, http, pad } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { defineZanzibarChain, OutcomeUnknownError, sendPayment, sendSignedPayment } from "../src/index.js";
+import { defineZanzibarChain, OutcomeUnknownError, sendPayment, sendSignedPayment, withRetryAfter } from "../src/index.js";
 
 const chain = defineZanzibarChain({ id: 7, url: "http://gateway.invalid" });
 const to = "0x1000000000000000000000000000000000000001";
@@ -94,4 +94,25 @@ test("a refused signature of a sponsor does not decline the payment, and a rejec
   await assert.rejects(resend("invalid envelope: feePayerSignature is missing"), OutcomeUnknownError);
   await assert.rejects(resend("rejected with another hash"), OutcomeUnknownError);
   await assert.rejects(resend("account is frozen (permanently rejected)"), { code: -32000 });
+});
+
+test("a read waits as long as the refusal asks, and gives up after three pauses", async () => {
+  const retryAfterMilliseconds = 300;
+  const readBalance = async (refusalCount: number, pauseMilliseconds: number) => {
+    const callTimes: number[] = [];
+    const error = { code: -32005, message: "overloaded", data: { retryAfterMilliseconds: pauseMilliseconds } };
+    const fetchFn = async () => {
+      callTimes.push(performance.now());
+      return Response.json(callTimes.length > refusalCount ? { result: "0x5" } : { error });
+    };
+    const client = createPublicClient({ chain, transport: withRetryAfter(http(undefined, { fetchFn })) });
+    return { callTimes, balance: await client.getBalance({ address: to }).catch(() => undefined) };
+  };
+  const served = await readBalance(1, retryAfterMilliseconds);
+  assert.equal(served.balance, 5n);
+  // A timer may fire a millisecond early.
+  assert.ok(served.callTimes[1]! - served.callTimes[0]! >= retryAfterMilliseconds - 2);
+  const refused = await readBalance(Infinity, 1);
+  assert.deepEqual([refused.balance, refused.callTimes.length], [undefined, 4]);
+  assert.equal((await readBalance(2, 0)).balance, 5n, "viem retries a refusal that asks for no pause");
 });

@@ -31,8 +31,8 @@ type Call struct {
 	resultBuffer   *[]byte
 	hasFailed      bool
 	hasComputeSlot bool
-	// isWasted is set by MarkWasted.
-	isWasted bool
+	// isWasted is set by MarkWasted, and isResend by MarkResend.
+	isWasted, isResend bool
 	// isStale is set by MarkStale, and needsFailover if another node may have a better answer.
 	isStale, needsFailover bool
 	// rule is set unless the caller is an operator. isAuthorized is set once the handler has checked its addresses.

@@ -48,7 +48,7 @@ type session struct {
 	// lockQueue is held by the one call that waits in LockFairly.
 	lockQueue sync.Mutex
 
-	// wasteCount is the excess of wasted payment calls over useful ones since the last payForWaste.
+	// wasteCount is the excess of wasted payment calls over useful ones since the last pause. It may be negative.
 	wasteCount atomic.Int64
 
 	// Only the reading goroutine uses these.

@@ -13,6 +13,8 @@ const (
 	// A session pauses at an excess of wasted calls above freeWasteCount, and pays for at most maxWasteCount.
 	freeWasteCount = 32
 	maxWasteCount  = 1024
+	// maxCreditCount useful calls cancel later wasted ones. A bulk sender's refusals for a nonce gap come in runs.
+	maxCreditCount = 4 * maxWasteCount
 	// wastePerCoreSecond signature checks take about a tenth of a core.
 	wastePerCoreSecond = 2000
 	// wasteBurstCount lets clients send all their open payments again after a failover.
@@ -26,12 +28,15 @@ func newWasteLimiter() *rate.Limiter {
 // MarkWasted must precede the Finish of a wasted payment call, unless its error has CodeInvalidInput.
 func (c *Call) MarkWasted() { c.isWasted = true }
 
+// MarkResend precedes the Finish of a successful payment call that is neither wasted nor useful.
+func (c *Call) MarkResend() { c.isResend = true }
+
 // countWaste takes the outcome of a payment call. A refusal for the node's own state counts neither way.
 func (c *Call) countWaste(err error) {
 	count := &c.exchange.session.wasteCount
 	if c.isWasted || err != nil && convertError(err).Code == CodeInvalidInput {
 		count.Add(1)
-	} else if err == nil && count.Load() > 0 {
+	} else if err == nil && !c.isResend && count.Load() > -maxCreditCount {
 		count.Add(-1)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -31,11 +32,14 @@ func measureServing(t *testing.T, repeatCount int, methods ...string) (elapsed t
 				case "repeated":
 					call.MarkWasted()
 					call.Finish(nil, nil)
+				case "resent":
+					call.MarkResend()
+					call.Finish(nil, nil)
 				default:
 					call.Finish(nil, nil)
 				}
 			}
-		}, "useful", "invalid", "overloaded", "repeated")
+		}, "useful", "invalid", "overloaded", "repeated", "resent")
 		var frames strings.Builder
 		for _, method := range methods {
 			frames.WriteString(encodeClientFrame(ws.OpText, true, buildRequest("1", method, `"0xab"`)))
@@ -55,6 +59,14 @@ func TestOnlyMostlyWastedConnectionsAreRateLimited(t *testing.T) {
 	leastTime := wasteBurstCount * time.Second / time.Duration(wastePerCoreSecond*runtime.GOMAXPROCS(0))
 	require.Greater(t, measureServing(t, callCount, "invalid"), leastTime)
 	require.Greater(t, measureServing(t, callCount, "repeated", "overloaded"), leastTime)
-	require.Zero(t, measureServing(t, callCount, "overloaded"))
+	require.Greater(t, measureServing(t, callCount, "invalid", "resent"), leastTime)
+	require.Zero(t, measureServing(t, callCount, "overloaded", "resent"))
 	require.Zero(t, measureServing(t, callCount, "invalid", "useful"))
+
+	// A bulk sender's refusals come in runs.
+	const runLength = 500
+	runs := slices.Concat(slices.Repeat([]string{"useful"}, 4*runLength), slices.Repeat([]string{"invalid"}, runLength))
+	require.Zero(t, measureServing(t, callCount/runLength, runs...))
+	saved := slices.Concat(slices.Repeat([]string{"useful"}, 30_000), slices.Repeat([]string{"invalid"}, 30_000))
+	require.Greater(t, measureServing(t, 1, saved...), leastTime, "the credit is bounded")
 }

@@ -48,6 +48,7 @@ type api struct {
 	largestBlock           atomic.Pointer[largestBlock]
 	heads                  *headFeed
 	proofs                 proof.Cache
+	repeats                repeatFilter
 	preconfirmationLatency prometheus.Histogram
 }
 

@@ -130,9 +130,7 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		rejection := &rule.RefusalError{Reason: rule.ErrRejected, Rejection: record.Reason}
 		invalid, isInvalid = chainview.NewInvalidPaymentError(rejection.Error()), true
 	}
-	if record.IsRepeat || errors.Is(err, chainview.ErrUnfundedFlood) {
-		s.call.MarkWasted()
-	}
+	s.markWaste(&record, err)
 	_, needsReplica := errors.AsType[*chainview.NeedsReplicaError](err)
 	switch {
 	case needsReplica:

@@ -23,6 +23,8 @@ var (
 	ErrOverloaded = fmt.Errorf("%w: the producers are overloaded", ErrUnavailable)
 	// ErrUnfundedFlood is no verdict: the view may lack the payment that funds the sender.
 	ErrUnfundedFlood = fmt.Errorf("%w: too many payments that lack funds are arriving", ErrUnavailable)
+	// ErrUnfundedInOverload is no verdict either: the node may have shed the payment that funds the sender.
+	ErrUnfundedInOverload = fmt.Errorf("%w: the sender lacks funds while this node sheds payments", ErrUnavailable)
 	// ErrOutcomeUnknown means that a payment was forwarded and got no answer in time.
 	ErrOutcomeUnknown = errors.New("outcome unknown, send the same bytes again")
 	// ErrNotConfirmed means that a payment is accepted, but neither preconfirmed nor final in time.

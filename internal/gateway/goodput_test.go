@@ -52,11 +52,17 @@ func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 
 func TestStallDrainsWithoutARefusal(t *testing.T) {
 	prepareModelTest(t)
-	for _, second := range runClusterModel(modelLoad{
-		capacity: 20_000, gatewayCount: 4, baseRate: 16_000, callRate: 32_000, batchSize: 20, zipf: 1.1, isSpread: true,
-		surgeStart: 2 * time.Second, stallDuration: 300 * time.Millisecond, duration: 5 * time.Second,
-	}) {
-		require.Zero(t, second.failedCount)
+	for name, load := range map[string]modelLoad{
+		"a short stall":    {baseRate: 16_000, surgeRate: 16_000, stallDuration: 300 * time.Millisecond},
+		"a long stall":     {baseRate: 18_000, surgeRate: 18_000, stallDuration: 950 * time.Millisecond},
+		"after a new load": {baseRate: 4000, surgeRate: 18_000, stallDuration: time.Second / 2, stallDelay: time.Second / 2},
+	} {
+		load.capacity, load.gatewayCount, load.callRate = 20_000, 4, 32_000
+		load.batchSize, load.zipf, load.isSpread = 20, 1.1, true
+		load.surgeStart, load.surgeEnd, load.duration = 2*time.Second, 5*time.Second, 5*time.Second
+		for _, second := range runClusterModel(load) {
+			require.Zero(t, second.failedCount, name)
+		}
 	}
 }
 

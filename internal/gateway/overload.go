@@ -41,8 +41,6 @@ type admissionControl struct {
 	routes   *routeTable
 	load     loadMeter
 	shedder  shedder
-	// sheddingUntil is limitDuration after the last refusal, or 0.
-	sheddingUntil monotime.Time
 }
 
 func newAdmissionControl(tracker *tracker, routes *routeTable) *admissionControl {
@@ -115,7 +113,7 @@ func (m *Machine) admitCall(call waiter, hasRoom bool) error {
 func (a *admissionControl) selectFirstStage(now monotime.Time, nonce uint64) stage {
 	a.shedder.recordArrival(a.load.arrivals.count, nonce)
 	a.load.arrivals.count++
-	if now >= a.sheddingUntil {
+	if now >= a.tracker.sheddingUntil {
 		if len(a.tracker.held) == 0 && a.tryEnterWindow(now) {
 			return stageQueued
 		}
@@ -135,7 +133,7 @@ func (a *admissionControl) selectFirstStage(now monotime.Time, nonce uint64) sta
 }
 
 func (a *admissionControl) extendShedding(now monotime.Time) {
-	a.sheddingUntil = now + limitDuration
+	a.tracker.sheddingUntil = now + limitDuration
 	a.tracker.overloadedUntil = now + limitDuration
 	a.routes.window.limitedUntil = now + limitDuration
 	if a.routes.isMeasuring(now) {
@@ -189,7 +187,7 @@ func (a *admissionControl) measureLoad(now monotime.Time) {
 		return
 	}
 	a.shedder.sampleStride = uint64(a.load.arrivals.perSecond * nonceSampleTime.Seconds() / nonceSampleCount)
-	if now < a.sheddingUntil {
+	if now < a.tracker.sheddingUntil {
 		a.shedder.updateThreshold(now, &a.load, &a.routes.window)
 	}
 }
@@ -198,7 +196,7 @@ func (a *admissionControl) measureLoad(now monotime.Time) {
 func (a *admissionControl) isOverloadLasting(now monotime.Time) bool {
 	t := a.tracker
 	holdTime := a.genesis.Scale(maxHoldTime)
-	if now < a.sheddingUntil+relapseDuration {
+	if now < a.tracker.sheddingUntil+relapseDuration {
 		holdTime = relapseHoldTime
 	}
 	isLongSurge := a.load.isSurge(now) && float64(len(t.held)) >= a.load.countServed(maxSurgeHoldTime)
@@ -218,6 +216,12 @@ func (a *admissionControl) refuseHeld(now monotime.Time, p *payment) {
 		w.response.recordRefusal(now)
 	}
 	a.tracker.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrOverloaded)
+}
+
+// mayHavePassedRefusedCall reports whether the shedder may have refused a call that preceded w in its batch or on its
+// WebSocket. That call may be the one that funds p.
+func (t *tracker) mayHavePassedRefusedCall(p *payment, w waiter) bool {
+	return p.forwardedAt < t.sheddingUntil && (w.response != nil || w.Writer != nil)
 }
 
 // tryHoldReturned takes p back into stageHeld if its refusal is from a full parking table, and reports whether it has.

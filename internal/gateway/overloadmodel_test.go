@@ -54,8 +54,9 @@ type modelLoad struct {
 	// zipf is the exponent of the senders' distribution. With 0 they are uniform, and with isOneSender all the same.
 	zipf        float64
 	isOneSender bool
-	// The checks stop for stallDuration at surgeStart. The Submit that arrives then is late by reorderDelay.
-	stallDuration, reorderDelay time.Duration
+	// The checks stop for stallDuration, stallDelay after surgeStart. The Submit that arrives at surgeStart is late by
+	// reorderDelay.
+	stallDuration, stallDelay, reorderDelay time.Duration
 }
 
 type modelPayment struct {
@@ -335,7 +336,7 @@ func (m *clusterModel) deliver(origin wire.NodeID, delay time.Duration, message 
 }
 
 func (m *clusterModel) checkSignatures() {
-	if elapsed := m.getElapsedTime(); elapsed >= m.surgeStart && elapsed < m.surgeStart+m.stallDuration {
+	if stalledTime := m.getElapsedTime() - m.surgeStart - m.stallDelay; stalledTime >= 0 && stalledTime < m.stallDuration {
 		return
 	}
 	for budget := countPerStep(m.capacity); len(m.checks) > 0 && budget > 0; {

@@ -201,6 +201,8 @@ type tracker struct {
 	requeuedAt monotime.Time
 	// overloadedUntil is limitDuration after the admission control last held or refused a payment.
 	overloadedUntil monotime.Time
+	// sheddingUntil is limitDuration after it last refused one, or 0.
+	sheddingUntil monotime.Time
 	// isConfirmDue is set when a waiter's goal may have been reached, and isForgetDue when a payment may be final.
 	isConfirmDue, isForgetDue bool
 	wasPreconfirming          bool

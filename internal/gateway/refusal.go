@@ -164,7 +164,11 @@ func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 		if refusal.Code == wire.RefusalUnavailable || refusal.Code == wire.RefusalNonceTooHigh && now < t.overloadedUntil {
 			w.response.recordRefusal(now)
 		}
-		t.completeCall(w.Submission, chainview.PaymentRecord{}, verdict)
+		if refusal.Code == wire.RefusalInsufficientFunds && t.mayHavePassedRefusedCall(p, w) {
+			t.completeCall(w.Submission, chainview.PaymentRecord{}, chainview.ErrUnfundedInOverload)
+		} else {
+			t.completeCall(w.Submission, chainview.PaymentRecord{}, verdict)
+		}
 		return true
 	})
 	if p.refusal, p.forwardedAt = nil, 0; len(p.waiters) > 0 {

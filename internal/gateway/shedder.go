@@ -27,9 +27,8 @@ const (
 	// The sample of nonces covers nonceSampleTime, or more at a low rate.
 	nonceSampleCount = 1024
 	nonceSampleTime  = 50 * time.Millisecond
-	// For rotationTime after each seal, the order starts at a nonce of minFirstNonceBits to maxFirstNonceBits bits.
+	// For rotationTime after each seal, the order starts at a nonce from 1 to 2^maxFirstNonceBits.
 	rotationTime      = 250 * time.Millisecond
-	minFirstNonceBits = 4
 	maxFirstNonceBits = 20
 )
 
@@ -105,9 +104,10 @@ func (s *shedder) updateThreshold(now monotime.Time, load *loadMeter, window *ad
 
 	s.firstNonce = 0
 	if s.sealedAt != 0 && now-s.sealedAt < rotationTime {
-		// Multiples of the golden ratio fill an interval evenly.
+		// Multiples of the golden ratio fill an interval evenly. A nonce passes a flood of lower ones only if the order
+		// starts between them, so the square gives the lowest starts most blocks: 1 gets over a fifth.
 		_, position := math.Modf(float64(s.sealedHeight) * math.Phi)
-		s.firstNonce = uint64(math.Exp2(minFirstNonceBits + position*(maxFirstNonceBits-minFirstNonceBits)))
+		s.firstNonce = uint64(math.Exp2(position * position * maxFirstNonceBits))
 	}
 	s.selectRank()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -107,6 +108,38 @@ func TestSheddingRefusesNoCallForAForwardedPayment(t *testing.T) {
 	require.Len(t, g.tracker.byHash[common.Hash{1, 70}].waiters, 2)
 }
 
+// The refused payment may be the one that funds the admitted one, whose new account has a lower nonce.
+func TestLackOfFundsIsNoVerdictOnAPaymentThatPassedARefusedOne(t *testing.T) {
+	for name, test := range map[string]struct{ isShedding, isBatch, isWebSocket, isVerdict bool }{
+		"a batch":                  {isShedding: true, isBatch: true},
+		"a WebSocket":              {isShedding: true, isWebSocket: true},
+		"separate HTTP requests":   {isShedding: true, isVerdict: true},
+		"a batch without overload": {isBatch: true, isWebSocket: true, isVerdict: true},
+	} {
+		g, spendID := newLimitedGateway(), paymentID{2, 0}
+		funding, spend := newIdentifiedSubmission(paymentID{1, 70}, 0), newIdentifiedSubmission(spendID, 1)
+		if test.isShedding {
+			g.shedAbove(1)
+		}
+		if test.isBatch {
+			spend.ResponseIndex = funding.ResponseIndex
+		}
+		if test.isWebSocket {
+			spend.Writer = struct{ chainview.AnswerWriter }{}
+		}
+		g.Submit(g.now, funding, spend)
+		g.takeQueuedIDs()
+		refusal := g.newUnavailableRefusal(spendID)
+		refusal.Code = wire.RefusalInsufficientFunds
+		g.tracker.handleRefusal(g.now, &refusal)
+		g.tracker.resolveRefusals(g.now)
+		err := g.runFor(0)[spendID]
+		_, isVerdict := errors.AsType[*chainview.InvalidPaymentError](err)
+		require.Equal(t, test.isVerdict, isVerdict, name)
+		require.Equal(t, !test.isVerdict, errors.Is(err, chainview.ErrUnavailable), name)
+	}
+}
+
 // countAdmitted offers nonces to a shedder that has sampled them, and returns how often it admits each.
 func countAdmitted(s *shedder, share float64, nonces []uint64) map[uint64]int {
 	for _, nonce := range nonces {
@@ -134,7 +167,7 @@ func TestShedderAdmitsItsShareFromTheFirstNonceOn(t *testing.T) {
 
 func TestFloodOfNewAccountsStarvesNoOldAccount(t *testing.T) {
 	const blockCount = 8
-	for _, oldNonce := range []uint64{100, 30_000, 1 << 40} {
+	for _, oldNonce := range []uint64{1, 2, 15, 100, 30_000, 1 << 40} {
 		for firstHeight := uint64(1); firstHeight < 1000; firstHeight += blockCount {
 			s, isAdmitted := new(shedder), false
 			load := &loadMeter{arrivals: smoothedRate{perSecond: 1e6}, service: smoothedRate{perSecond: 1e4}}

@@ -61,9 +61,45 @@ Most of that waste is parked payments whose batch ended with -32002 and which we
 - **90% is not shown on processes.** Spread senders get roughly 60 to 80% on shared cores, where the refusals take a fifth of the CPU at 4 times.
 - **The p99 targets of 150 and 50 ms are missed.** The onset is held for 250 ms to 1 s, starved gateways read late, and a batch ends with its slowest call.
   In the model, 27 to 29% of the spread senders' calls wait over 150 ms for a resent predecessor, against 3.5% of those that keep to a gateway.
-- New accounts come first. An old one has priority for 250 ms in some blocks, so a flood of funded new accounts slows it far more than others.
+- New accounts come first. Old ones share a 32nd of the capacity in a flood of them.
 
 ## The parking table
 
 At 400,000/s on separate machines, its inserts and scans took half of the leader's loop after a stall. Each sender now has a B-tree and its own earliest deadline, so a scan reads only the queues that are due.
 `BenchmarkParkingOfAFastSender`, with 11,000 parked, went from 2.9 to 2.3 µs for two payments, in one run each on the busy machine. The cluster run was not repeated.
+
+## A reserved share instead of a time slice
+
+The model never sealed, so its 92% left out the rotation. With it, a start within the senders' bursts admitted only payments behind a gap for 250 ms.
+Now the lowest nonces always get 31 of 32 admissions, and the rotating order selects the rest from above their threshold. The model's test rotates too.
+
+Model, spread senders in batches of 20, 6 s of surge, one seed. Goodput at 2 and 4 times the capacity, and the worst second at 4 times:
+
+| Old accounts get | 2 times | 4 times | Worst second |
+| --- | --- | --- | --- |
+| Nothing | 96% | 94% | 78% |
+| A time slice | 95% | 88% | 51% |
+| An 8th | 94% | 91% | 85% |
+| A 16th | 95% | 93% | 88% |
+
+In the test's own load, over three seeds, a 16th gave 89.6% at 4 times, a 32nd 90.4%, and nothing 91.5%. The test has a fixed seed, so it cannot fail by chance, but any change moves it by about a point.
+
+**A parked call hid its batch's receipts** for up to 5 s, which was the p99 of admitted calls. Ending it costs a second check:
+
+| It ends after | Model's p99 at 2 times | Goodput at 2 times |
+| --- | --- | --- |
+| Never | 815 ms | 95% |
+| 500 ms | 510 ms | 94% |
+| 250 ms | 265 ms | 90% |
+| 100 ms | 175 ms | 87% |
+
+So the targets of 90% and of 150 ms exclude each other for these clients. It ends 800 ms after the batch's first success, which cuts only the tail that processes show.
+
+**What gained nothing** beyond the noise of a point, in the model:
+
+- The gateway keeps tracking a parked payment whose call has ended, so that the resend joins it. The client has failed over by then.
+- A limit on the threshold's rise, a longer or shorter wait after a refusal, and a stronger or weaker reaction to parked payments. The waste is not from a noisy threshold.
+- A token bucket for the reserved share. A correction time of 300 ms gained about a point at 2 times only, and was not tried on processes.
+
+**The scan of the timers** was already paced to a tenth of a core, which is what the worst profile of the separate machines shows. Half of it was one cache miss, for the call's timeout.
+With a copy in the waiter, `BenchmarkScanOfABacklog` went from 116 and 136 to 60 ns per payment, in two runs each on the busy machine.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"log/slog"
+	"math/big"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
@@ -112,4 +114,26 @@ func BenchmarkOwnPayments(b *testing.B) {
 	}
 	b.ReportMetric(float64(withCalls-withoutCalls)/float64(b.N*benchmarkPaymentCount), "serial-ns/call")
 	b.ReportMetric(float64(withoutCalls)/float64(b.N*benchmarkPaymentCount), "follow-ns/payment")
+}
+
+// BenchmarkScanOfABacklog scans the timers of sent payments, none of which is due. Their calls are scattered in memory.
+func BenchmarkScanOfABacklog(b *testing.B) {
+	const paymentCount = 150_000
+	g := newLimitedGateway()
+	submissions := make([]*chainview.Submission, paymentCount)
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(paymentCount) {
+		content := &chain.Payment{Raw: make([]byte, 110), Hash: common.BigToHash(big.NewInt(int64(index)))}
+		submissions[index] = &chainview.Submission{Payment: content, Timeout: time.Minute}
+	}
+	for _, submission := range submissions {
+		g.tracker.addCall(nil, waiter{submission, g.now, submission.Timeout, nil}, stageQueued)
+	}
+	g.takeQueuedIDs()
+	for b.Loop() {
+		g.tracker.scan = timerScan{endIndex: paymentCount}
+		for g.tracker.scan.nextIndex < paymentCount {
+			g.tracker.scanTimers(g.now)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*paymentCount), "ns/payment")
 }

@@ -77,7 +77,7 @@ func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) 
 	}
 	hasRoom := m.tracker.hasRoomForGroup(group)
 	for _, submission := range group {
-		err := m.admitCall(waiter{submission, now, response}, hasRoom)
+		err := m.admitCall(waiter{submission, now, submission.Timeout, response}, hasRoom)
 		if err != nil {
 			response.recordRefusal(now)
 			m.tracker.completeCall(submission, chainview.PaymentRecord{}, err)
@@ -182,7 +182,7 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 }
 
 func (a *admissionControl) measureLoad(now monotime.Time) {
-	a.shedder.observeSeal(now, a.replica.View().Sealed().Block)
+	a.shedder.sealedHeight = max(a.shedder.sealedHeight, a.replica.View().Sealed().Block)
 	if !a.load.trySample(now, a.routes.window.passedCount) {
 		return
 	}

@@ -25,7 +25,7 @@ import (
 )
 
 // The cluster model joins real gateways and a real sequencer by one queue of signature checks, which is the only
-// bottleneck. Its time is virtual, and its one block is never sealed.
+// bottleneck. Its time is virtual, and its one block is never sealed. The shedders rotate as if it were.
 
 const (
 	modelStep = 5 * time.Millisecond
@@ -305,6 +305,7 @@ func (m *clusterModel) stepGateway(g *modelGateway, final *chain.Entry) {
 	}
 	report := &wire.ProducerReport{Nonce: uint64(m.now), Confirmed: true, Heartbeat: heartbeat}
 	g.HandleMessage(m.now, modelLeader, report)
+	g.admission.shedder.sealedHeight = uint64(m.getElapsedTime() / time.Second)
 	for batch := range slices.Chunk(g.outgoing, m.batchSize) {
 		m.submitBatch(g, batch)
 	}

@@ -121,7 +121,7 @@ func TestStreamPrefersABrokerToAFollowerAndAFollowerToTheLeader(t *testing.T) {
 func addTestCall(payments *tracker, identifier byte) *payment {
 	content := &chain.Payment{Raw: []byte{identifier}, Hash: common.Hash{identifier}}
 	submission := &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: time.Second}
-	call := waiter{Submission: submission, startedAt: monotime.Origin}
+	call := waiter{Submission: submission, startedAt: monotime.Origin, timeout: submission.Timeout}
 	payments.addCall(payments.byHash[content.Hash], call, stageQueued)
 	return payments.byHash[content.Hash]
 }

@@ -58,15 +58,17 @@ const (
 type waiter struct {
 	*chainview.Submission
 	startedAt monotime.Time
+	// timeout repeats that of the Submission, which a scan of the timers would have to fetch from memory.
+	timeout time.Duration
 	// response is nil unless the call shares it with others.
 	response *sharedResponse
 }
 
-func (w waiter) getDeadline() monotime.Time { return w.startedAt + w.Timeout }
+func (w waiter) getDeadline() monotime.Time { return w.startedAt + w.timeout }
 
 // getVerdictDeadline returns when the call ends if its payment is still neither accepted nor refused.
 func (w waiter) getVerdictDeadline() monotime.Time {
-	return w.startedAt + max(w.Timeout, minVerdictTimeout)
+	return w.startedAt + max(w.timeout, minVerdictTimeout)
 }
 
 // getParkingDeadline returns until when the leader may hold the payment of this call for an earlier nonce or for funds.

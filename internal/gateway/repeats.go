@@ -79,6 +79,9 @@ func (t *tracker) completeSuccess(now monotime.Time, p *payment, w waiter, recor
 	if record.IsRepeat && hasSlot {
 		record.RepeatDelay = max(w.startedAt-t.arrivals.getArrivalTime(now, record.Slot), 0)
 	}
+	if now < t.sheddingUntil {
+		w.response.recordSuccess(now)
+	}
 	record.HasQuorum = t.upstream.liveLeader.IsClosed(now)
 	t.completeCall(w.Submission, record, nil)
 }

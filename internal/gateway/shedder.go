@@ -27,8 +27,9 @@ const (
 	// The sample of nonces covers nonceSampleTime, or more at a low rate.
 	nonceSampleCount = 1024
 	nonceSampleTime  = 50 * time.Millisecond
-	// For rotationTime after each seal, the order starts at a nonce from 1 to 2^maxFirstNonceBits.
-	rotationTime      = 250 * time.Millisecond
+	// rotatingShare of the admitted payments are selected in an order that starts at a nonce from 1 to
+	// 2^maxFirstNonceBits. At worst they are all parked, if the start lies within the senders' bursts.
+	rotatingShare     = 1.0 / 32
 	maxFirstNonceBits = 20
 )
 
@@ -38,21 +39,56 @@ const (
 // loses only a suffix, and the gateway need not recover the sender, which would cost a third of a payment. Gateways
 // that share senders see similar nonces, and so choose similar thresholds without a message.
 //
-// A fixed order would starve old accounts. So for a part of each block it starts at a nonce that follows from the
-// block's number, and wraps around. A payment's rank is its distance from that first nonce.
+// That alone would starve old accounts. So a share is reserved for the nonces above the threshold. Their order starts
+// at a nonce that follows from the block's number, and wraps around.
 type shedder struct {
 	// nonces is a ring of every sampleStride-th arrival. It has taken nonceCount.
 	nonces                   [nonceSampleCount]uint64
 	nonceCount, sampleStride uint64
-	// sealedAt is when the view reached sealedHeight.
+	// sealedHeight is the greatest that the view has reached.
 	sealedHeight uint64
-	sealedAt     monotime.Time
 
-	// admittedShare of the arrivals have a rank below maxRank, or are among tieShare of those with that rank.
-	admittedShare       float64
+	// admittedShare of the arrivals are in lowest, or above it and in rotating.
+	admittedShare    float64
+	lowest, rotating nonceRange
+	maxInFlightCount uint64
+}
+
+// nonceRange holds the nonces with a rank below maxRank, and tieShare of the payments with that rank. The rank of a
+// nonce is its distance from firstNonce.
+type nonceRange struct {
 	firstNonce, maxRank uint64
 	tieShare, tieCredit float64
-	maxInFlightCount    uint64
+}
+
+func (r *nonceRange) tryAdmit(nonce uint64) bool {
+	rank := nonce - r.firstNonce
+	if rank != r.maxRank {
+		return rank < r.maxRank
+	}
+	r.tieCredit += r.tieShare
+	if r.tieCredit < 1 {
+		return false
+	}
+	r.tieCredit--
+	return true
+}
+
+// resize makes r hold count of sortedRanks, or every nonce if there are no more.
+func (r *nonceRange) resize(sortedRanks []uint64, count float64) {
+	if count >= float64(len(sortedRanks)) {
+		r.maxRank = math.MaxUint64
+		r.tieShare = 1
+		return
+	}
+	r.maxRank = sortedRanks[int(count)]
+	first, _ := slices.BinarySearch(sortedRanks, r.maxRank)
+	r.tieShare = (count - float64(first)) / float64(r.findEnd(sortedRanks)-first)
+}
+
+// findEnd returns the index of the first of sortedRanks above maxRank.
+func (r *nonceRange) findEnd(sortedRanks []uint64) int {
+	return sort.Search(len(sortedRanks), func(index int) bool { return sortedRanks[index] > r.maxRank })
 }
 
 // recordArrival takes the nonce of the payment that is number arrivalIndex of the current sample.
@@ -63,27 +99,22 @@ func (s *shedder) recordArrival(arrivalIndex, nonce uint64) {
 	}
 }
 
-func (s *shedder) observeSeal(now monotime.Time, sealedHeight uint64) {
-	if sealedHeight != s.sealedHeight {
-		s.sealedHeight = sealedHeight
-		s.sealedAt = now
-	}
+// rotate selects the order above the threshold for the block after sealedHeight.
+func (s *shedder) rotate(sealedHeight uint64) {
+	// Multiples of the golden ratio fill an interval evenly. The square favors the low nonces, which most accounts have.
+	_, position := math.Modf(float64(sealedHeight) * math.Phi)
+	s.rotating.firstNonce = uint64(math.Exp2(position * position * maxFirstNonceBits))
 }
 
 func (s *shedder) tryAdmit(nonce, inFlightCount uint64) bool {
-	rank := nonce - s.firstNonce
-	if rank > s.maxRank || inFlightCount >= s.maxInFlightCount {
+	switch {
+	case inFlightCount >= s.maxInFlightCount:
 		return false
+	case nonce <= s.lowest.maxRank:
+		return s.lowest.tryAdmit(nonce)
+	default:
+		return s.rotating.tryAdmit(nonce)
 	}
-	if rank < s.maxRank {
-		return true
-	}
-	s.tieCredit += s.tieShare
-	if s.tieCredit < 1 {
-		return false
-	}
-	s.tieCredit--
-	return true
 }
 
 // updateThreshold follows each sample of load while the gateway sheds.
@@ -101,33 +132,28 @@ func (s *shedder) updateThreshold(now monotime.Time, load *loadMeter, window *ad
 	// Payments are parked if this threshold is above another gateway's. Leaving them out makes the thresholds converge.
 	rate := load.service.perSecond - load.parking.perSecond + missingCount/correctionTime.Seconds()
 	s.admittedShare = max(rate, extraWindowCount) / max(load.arrivals.perSecond, 1)
-
-	s.firstNonce = 0
-	if s.sealedAt != 0 && now-s.sealedAt < rotationTime {
-		// Multiples of the golden ratio fill an interval evenly. A nonce passes a flood of lower ones only if the order
-		// starts between them, so the square gives the lowest starts most blocks: 1 gets over a fifth.
-		_, position := math.Modf(float64(s.sealedHeight) * math.Phi)
-		s.firstNonce = uint64(math.Exp2(position * position * maxFirstNonceBits))
-	}
-	s.selectRank()
+	s.rotate(s.sealedHeight)
+	s.resizeRanges()
 }
 
-// selectRank sets maxRank and tieShare to the admittedShare quantile of the recent arrivals.
-func (s *shedder) selectRank() {
-	if s.admittedShare >= 1 || s.nonceCount == 0 {
-		s.maxRank = math.MaxUint64
-		s.tieShare = 1
-		return
-	}
+// resizeRanges makes both ranges together hold admittedShare of the recent arrivals.
+func (s *shedder) resizeRanges() {
 	storage := s.nonces
-	ranks := storage[:min(s.nonceCount, nonceSampleCount)]
+	nonces := storage[:min(s.nonceCount, nonceSampleCount)]
+	admittedCount := s.admittedShare * float64(len(nonces))
+	slices.Sort(nonces)
+	rotatingCount := rotatingShare * admittedCount
+	if s.admittedShare >= 1 {
+		rotatingCount = 0
+	}
+	s.lowest.resize(nonces, admittedCount-rotatingCount)
+	// The lowest nonces get what the others do not need.
+	rotatingCount = min(rotatingCount, float64(len(nonces)-s.lowest.findEnd(nonces)))
+	s.lowest.resize(nonces, admittedCount-rotatingCount)
+	ranks := nonces[s.lowest.findEnd(nonces):]
 	for index := range ranks {
-		ranks[index] -= s.firstNonce
+		ranks[index] -= s.rotating.firstNonce
 	}
 	slices.Sort(ranks)
-	position := s.admittedShare * float64(len(ranks))
-	s.maxRank = ranks[int(position)]
-	first, _ := slices.BinarySearch(ranks, s.maxRank)
-	end := sort.Search(len(ranks), func(index int) bool { return ranks[index] > s.maxRank })
-	s.tieShare = (position - float64(first)) / float64(end-first)
+	s.rotating.resize(ranks, rotatingCount)
 }

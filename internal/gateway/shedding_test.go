@@ -67,7 +67,7 @@ func (g *limitedGateway) newUnavailableRefusal(id paymentID) wire.Refusal {
 // shedAbove makes the gateway refuse the nonces above maxNonce until its next sample.
 func (g *limitedGateway) shedAbove(maxNonce uint64) {
 	g.admission.extendShedding(g.now)
-	g.admission.shedder = shedder{maxRank: maxNonce, tieShare: 1, maxInFlightCount: math.MaxUint64}
+	g.admission.shedder = shedder{lowest: nonceRange{maxRank: maxNonce, tieShare: 1}, maxInFlightCount: math.MaxUint64}
 }
 
 func TestLastingBacklogIsRefusedAndSheddingEndsWithTheRefusals(t *testing.T) {
@@ -141,48 +141,58 @@ func TestLackOfFundsIsNoVerdictOnAPaymentThatPassedARefusedOne(t *testing.T) {
 }
 
 // countAdmitted offers nonces to a shedder that has sampled them, and returns how often it admits each.
-func countAdmitted(s *shedder, share float64, nonces []uint64) map[uint64]int {
-	for _, nonce := range nonces {
-		s.recordArrival(0, nonce)
-	}
-	s.admittedShare = share
-	s.maxInFlightCount = 1
-	s.selectRank()
-	counts := map[uint64]int{}
-	for _, nonce := range nonces {
-		if s.tryAdmit(nonce, 0) {
-			counts[nonce]++
+func countAdmitted(firstNonce uint64, share float64, nonceCounts map[uint64]int) map[uint64]int {
+	s := &shedder{admittedShare: share, maxInFlightCount: 1, rotating: nonceRange{firstNonce: firstNonce}}
+	for nonce, count := range nonceCounts {
+		for range count {
+			s.recordArrival(0, nonce)
 		}
 	}
-	return counts
+	s.resizeRanges()
+	admittedCounts := map[uint64]int{}
+	for nonce, count := range nonceCounts {
+		for range count {
+			if s.tryAdmit(nonce, 0) {
+				admittedCounts[nonce]++
+			}
+		}
+	}
+	return admittedCounts
 }
 
-func TestShedderAdmitsItsShareFromTheFirstNonceOn(t *testing.T) {
-	nonces := []uint64{7, 7, 7, 7, 0, 900, 900, math.MaxUint64}
-	require.Equal(t, map[uint64]int{0: 1, 7: 2}, countAdmitted(new(shedder), 3.0/8, nonces))
-	require.Equal(t, map[uint64]int{900: 2, math.MaxUint64: 1}, countAdmitted(&shedder{firstNonce: 8}, 3.0/8, nonces))
-	require.Equal(t, map[uint64]int{0: 1, 7: 4, 900: 2, math.MaxUint64: 1}, countAdmitted(new(shedder), 1, nonces))
-	require.False(t, (&shedder{maxRank: 9, maxInFlightCount: 5}).tryAdmit(0, 5), "the queues are full")
+func TestShedderAdmitsTheLowestNoncesAndAShareFromTheFirstNonceOn(t *testing.T) {
+	offered := map[uint64]int{0: 12, 7: 32, 900: 16, math.MaxUint64: 4}
+	require.Equal(t, map[uint64]int{0: 12, 7: 19, 900: 1}, countAdmitted(1, 0.5, offered))
+	require.Equal(t, map[uint64]int{0: 12, 7: 19, math.MaxUint64: 1}, countAdmitted(901, 0.5, offered))
+	require.Equal(t, offered, countAdmitted(901, 1, offered))
+	require.Equal(t, map[uint64]int{0: 32}, countAdmitted(901, 0.5, map[uint64]int{0: 64}), "no share is left unused")
+	full := &shedder{lowest: nonceRange{maxRank: 9}, maxInFlightCount: 5}
+	require.False(t, full.tryAdmit(0, 5), "the queues are full")
 }
 
-func TestFloodOfNewAccountsStarvesNoOldAccount(t *testing.T) {
-	const blockCount = 8
+func TestFloodOfNewAccountsRefusesNoOldAccount(t *testing.T) {
 	for _, oldNonce := range []uint64{1, 2, 15, 100, 30_000, 1 << 40} {
+		for height := range uint64(100) {
+			var s shedder
+			s.rotate(height)
+			admitted := countAdmitted(s.rotating.firstNonce, 0.25, map[uint64]int{0: 1000, oldNonce: 5})
+			require.Equal(t, 5, admitted[oldNonce], "nonce %d in block %d", oldNonce, height)
+		}
+	}
+}
+
+func TestFloodOfBusyAccountsStarvesNoOlderAccount(t *testing.T) {
+	const blockCount = 8
+	for _, oldNonce := range []uint64{30_000, 1 << 40} {
+		offered := map[uint64]int{0: 250, 1: 250, 10: 250, 100: 250, oldNonce: 1}
 		for firstHeight := uint64(1); firstHeight < 1000; firstHeight += blockCount {
-			s, isAdmitted := new(shedder), false
-			load := &loadMeter{arrivals: smoothedRate{perSecond: 1e6}, service: smoothedRate{perSecond: 1e4}}
-			for range nonceSampleCount {
-				s.recordArrival(0, 0)
-			}
+			var s shedder
+			admittedCount := 0
 			for height := firstHeight; height < firstHeight+blockCount; height++ {
-				now := monotime.Origin + time.Duration(height)*time.Second
-				s.observeSeal(now, height)
-				s.updateThreshold(now, new(*load), new(admissionWindow))
-				isAdmitted = isAdmitted || s.tryAdmit(oldNonce, 0)
-				s.updateThreshold(now+rotationTime, new(*load), new(admissionWindow))
-				require.False(t, s.tryAdmit(oldNonce, 0))
+				s.rotate(height)
+				admittedCount += countAdmitted(s.rotating.firstNonce, 0.1, offered)[oldNonce]
 			}
-			require.True(t, isAdmitted, "nonce %d from block %d on", oldNonce, firstHeight)
+			require.Positive(t, admittedCount, "nonce %d from block %d on", oldNonce, firstHeight)
 		}
 	}
 }
@@ -232,6 +242,28 @@ func TestFullParkingTableReturnsAPaymentOnce(t *testing.T) {
 	require.Empty(t, g.runFor(returnedHoldTime))
 	returnPayment()
 	require.ErrorIs(t, g.runFor(stepPeriod)[id], chainview.ErrUnavailable)
+}
+
+func TestSuccessIsHiddenBrieflyWhileTheGatewaySheds(t *testing.T) {
+	for name, test := range map[string]struct{ isShedding, hasSuccess bool }{
+		"a success in an overload": {isShedding: true, hasSuccess: true},
+		"no overload":              {hasSuccess: true},
+		"no success":               {isShedding: true},
+	} {
+		g, parked, other := newLimitedGateway(), paymentID{1, 1}, paymentID{2, 0}
+		g.Submit(g.now, newIdentifiedSubmission(parked, 0), newIdentifiedSubmission(other, 0))
+		g.takeQueuedIDs()
+		g.HandleMessage(g.now, modelLeader, &wire.Refusals{Parked: []wire.ParkedPayment{{Hash: common.Hash{1, 1}}}})
+		if test.isShedding {
+			g.tracker.sheddingUntil = g.now + time.Minute
+		}
+		if test.hasSuccess {
+			g.tracker.finishPayment(g.now, g.tracker.byHash[common.Hash{2, 0}], chainview.PaymentRecord{}, nil)
+		}
+		require.NotContains(t, g.runFor(maxHiddenSuccessTime-stepPeriod), parked, name)
+		isEnded := errors.Is(g.runFor(3 * stepPeriod)[parked], chainview.ErrOutcomeUnknown)
+		require.Equal(t, test.isShedding && test.hasSuccess, isEnded, name)
+	}
 }
 
 func TestRefusalIsNotHiddenByTheOtherCallsOfItsResponse(t *testing.T) {

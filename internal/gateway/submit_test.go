@@ -37,7 +37,7 @@ var lossSigns = map[string]func(monotime.Time, *Machine, *payment){
 func sendThroughFollower(now monotime.Time, m *Machine, hash common.Hash) *payment {
 	if m.tracker.byHash[hash] == nil {
 		submission := &chainview.Submission{Payment: &chain.Payment{Raw: []byte{1}, Hash: hash}, Timeout: time.Minute}
-		m.tracker.addCall(nil, waiter{Submission: submission, startedAt: now}, stageQueued)
+		m.tracker.addCall(nil, waiter{Submission: submission, startedAt: now, timeout: submission.Timeout}, stageQueued)
 		m.tracker.byHash[hash].forwardedAt = now
 	}
 	p := m.tracker.byHash[hash]

@@ -2,10 +2,11 @@
 
 **Fixed.** A model found it by reading the [shedder](../shedding-by-nonce.md).
 
-**Cause.** An account passes a flood only while the order starts above the flood's nonces and at or below its own. The order started at 0, or at 16 and above. So a flood at nonce 0, such as new wallets or expiring nonces, shut out the nonces 1 to 15 for as long as it lasted. Most retail wallets have those.
+**Cause.** An account passed a flood only while the order started above the flood's nonces and at or below its own. The order started at 0, or for 250 ms of each block at 16 and above.
+So a flood at nonce 0, such as new wallets or expiring nonces, shut out the nonces 1 to 15 for as long as it lasted. Most retail wallets have those.
 
-**Fix.** The start runs from 1 to 2^20, with the exponent squared. Nonce 1 gets 22% of the blocks, and nonce 15 gets 45%.
+**First fix (108ef69c).** The start runs from 1. Nonce 1 then passed for 5% of the time.
 
-**Test.** `TestFloodOfNewAccountsStarvesNoOldAccount` now has the nonces 1, 2 and 15, and failed.
+**Fix.** A [reserved share](../shedding-by-nonce.md#a-reserved-share-instead-of-a-time-slice) replaces the time slice. Old accounts all pass while they need under a 32nd of the capacity.
 
-**Cost.** High starts are rarer: an account at 50,000 behind a flood up to 10,000 gets 7% of the blocks, not 14%.
+**Tests.** The test of the time slice failed with the nonces 1, 2 and 15. `TestFloodOfNewAccountsRefusesNoOldAccount` demands every block instead of one in eight.

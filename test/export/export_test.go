@@ -121,7 +121,12 @@ func (c *cluster) getHeight() uint64 {
 // waitForExport returns a connection once the database has the block.
 func (c *cluster) waitForExport(block uint64) *pgx.Conn {
 	c.t.Helper()
-	connection := pgtest.Connect(c.t, c.databaseURL)
+	return c.waitForBlock(c.databaseURL, block)
+}
+
+func (c *cluster) waitForBlock(databaseURL string, block uint64) *pgx.Conn {
+	c.t.Helper()
+	connection := pgtest.Connect(c.t, databaseURL)
 	waitUntil(c.t, fmt.Sprint("the database has block ", block), func() bool {
 		_, err := connection.Exec(c.t.Context(), "SELECT zanzibar.require_block($1)", block)
 		return err == nil
@@ -251,6 +256,7 @@ func (c *cluster) checkKills() (exporter, webhooks *process) {
 	connection := c.waitForExport(block)
 	c.compareWithAPI(connection, block)
 	c.compareWithWebhooks(connection, block)
+	c.checkWarehouseGuide(connection, block)
 	hashes := pgtest.QueryColumn[common.Hash](c.t, connection, "SELECT hash FROM zanzibar.payments")
 	for _, receipt := range receipts {
 		require.Contains(c.t, hashes, receipt.Hash)

@@ -55,11 +55,14 @@ type process struct {
 }
 
 func (c *cluster) startExporter(arguments ...string) *process {
-	p := &process{t: c.t, logPath: filepath.Join(c.t.TempDir(), "log")}
+	return c.startProcess(exec.Command(c.Executable, append([]string{"export"}, arguments...)...))
+}
+
+func (c *cluster) startProcess(command *exec.Cmd) *process {
+	p := &process{t: c.t, command: command, logPath: filepath.Join(c.t.TempDir(), "log")}
 	logFile, err := os.Create(p.logPath)
 	require.NoError(c.t, err)
 	defer logFile.Close()
-	p.command = exec.Command(c.Executable, append([]string{"export"}, arguments...)...)
 	p.command.Stderr = logFile
 	p.command.SysProcAttr = devnet.NewProcessAttributes()
 	require.NoError(c.t, p.command.Start())
@@ -67,7 +70,7 @@ func (c *cluster) startExporter(arguments ...string) *process {
 		p.kill()
 		assert.NotRegexp(c.t, "panic:|DATA RACE", p.readLog())
 		if c.t.Failed() {
-			c.t.Logf("%v:\n%s", arguments, p.readLog())
+			c.t.Logf("%v:\n%s", command.Args, p.readLog())
 		}
 	})
 	return p

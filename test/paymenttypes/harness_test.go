@@ -73,6 +73,8 @@ func TestPaymentTypes(t *testing.T) {
 			"account commands":   c.testAccountCommands,
 			"hold commands":      c.testHoldCommands,
 			"marketplace":        c.testMarketplace,
+			"hot wallet guide":   c.testHotWalletGuide,
+			"lost phone guide":   c.testLostPhoneGuide,
 		} {
 			group.Go(func() { t.Run(name, test) })
 		}

@@ -1,7 +1,7 @@
 # Shortening the manual for app developers
 
 The fifteen pages for app developers and testers had 30,400 words, much of it lists of exceptions in table cells. What to do with an answer stood in several tables on three pages.
-They were rewritten to about half, with one table of outcomes, four guides and an index. Three kinds of text left:
+They were rewritten to 15,900 words, with one table of outcomes, four guides and an index. Three kinds of text left:
 
 - What `--help`, Go doc comments and type definitions say. The pages point there.
 - The map from promises to tests, now in [its own file](tests-of-each-promise.md).

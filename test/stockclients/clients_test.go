@@ -51,6 +51,7 @@ func TestStockClients(t *testing.T) {
 	t.Run("payment types", cluster.testPaymentTypes)
 	t.Run("separate purchases", cluster.testSeparatePurchases)
 	t.Run("copies at all gateways", cluster.testCopiesAtAllGateways)
+	t.Run("colliding hash prefixes", cluster.testCollidingPaymentsAtOnce)
 	t.Run("starting gateway", cluster.testStartingGateway)
 	t.Run("log down", func(t *testing.T) {
 		cluster.stopLog(t)
@@ -67,6 +68,7 @@ func TestStockClientsOnLightGateways(t *testing.T) {
 	buildScripts(t)
 	cluster := startClusterWithLightGateways(t, gatewayCount-1)
 	t.Run("copies at all gateways", cluster.testCopiesAtAllGateways)
+	t.Run("colliding hash prefixes", cluster.testCollidingPaymentsInSequence)
 	t.Run("one producer left", cluster.testClientsWithOneProducerLeft)
 }
 

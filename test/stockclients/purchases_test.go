@@ -28,13 +28,11 @@ func (c *cluster) testSeparatePurchases(t *testing.T) {
 func (c *cluster) testCopiesAtAllGateways(t *testing.T) {
 	// A node may date a payment's arrival up to arrivalResolution too early.
 	const paymentCount, arrivalResolution = 50, 50 * time.Millisecond
-	var nodes []endpoint
-	for _, address := range append(c.ListRPCURLs("gateway"), c.ListRPCURLs("producer")...) {
-		nodes = append(nodes, dialEndpoint(t, address))
-	}
-	wallet := c.takeWallet()
+	nodes, wallet := c.dialAllNodes(t), c.takeWallet()
 	var payment signedPayment
-	for nonce := range uint64(paymentCount) {
+	// Another payment replaces each stalled one, so a node that is always slow cannot pass.
+	checkedCount, stalledCount := 0, 0
+	for nonce := uint64(0); checkedCount < paymentCount; nonce++ {
 		payment = c.signPayment(wallet, nonce, nil)
 		codes := make([]int, len(nodes))
 		var group sync.WaitGroup
@@ -53,9 +51,12 @@ func (c *cluster) testCopiesAtAllGateways(t *testing.T) {
 		if time.Since(startTime) >= repeatWindow-arrivalResolution && countByCode[0] > 1 {
 			// A stall may have delayed a copy past the window, where the hash is the documented answer.
 			require.Equal(t, len(nodes), countByCode[0]+countByCode[-32002], "nonce %d: %v", nonce, countByCode)
+			stalledCount++
+			require.Less(t, stalledCount, paymentCount, "payments with several successes")
 			continue
 		}
 		require.Equal(t, map[int]int{0: 1, -32002: len(nodes) - 1}, countByCode, "nonce %d", nonce)
+		checkedCount++
 	}
 	for _, node := range nodes {
 		require.True(t, node.call("eth_sendRawTransactionSync", payment.raw).Get("duplicate").Bool())

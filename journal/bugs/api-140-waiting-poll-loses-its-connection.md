@@ -13,3 +13,6 @@ ethers reports a receipt poll without a response as the failure of its payment. 
 | **Return the share only while all requests in progress exceed half of it** | Waiting polls hold at most that half. By default it is 21,875 requests, or an eighth of the port's open files. |
 
 **Tests.** `TestWaitingPollKeepsItsConnectionAtAFullPort` got an EOF at both limits before. `TestWaitingPollsLeaveHalfOfTheirClientsShareToPayments` replaces a test that required the share to be returned always.
+
+**With real processes,** a gateway at 40% of its CPU time with `max_connections = 2000` got 600 polling connections and a stream of idle ones for 15 s. 723 polls lost their connection before, and 88 after, in one run each.
+A request can still meet the close of a connection that was idle when it was sent. The 24 stock clients beside them reported no failure in either run.

@@ -7,3 +7,4 @@ So with most gateways frozen, the others get all clients and may reach a CPU quo
 
 **Fix.** Only a peer that preconfirms counts. With the log down no gateway fails for starvation, which costs little because every payment then waits for a seal.
 `TestOnlyAPreconfirmingPeerCanReplaceAStarvedGateway` failed before.
+So did a devnet with one throttled and one frozen gateway: both failed `/readyz/preconfirming`.

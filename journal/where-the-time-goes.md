@@ -148,4 +148,4 @@ A run at 500,000/s with Zipf senders is left out, because one generator was too 
 
 - The parking table is now 15% of the leader's loop in an overload, not half, and no run sealed a void mark. An overload still does not end while its load lasts.
 - **A mistake of the method:** the trace decoded every batch on the leader's loop, which the leader itself had stopped doing. That was a third of the loop's time, and showed only in the profile.
-- Both loops of two or three producers paused together, for 100 to 360 ms, in the first seconds of several loads. Separate machines at one moment rule out the hosts.
+- Both loops of two or three producers paused together, for 100 to 360 ms, in the first seconds of several loads. It was no pause of the collector. Their heaps grew by 200 to 400 MB a second just then, so first accesses to memory are the suspect.

@@ -6,8 +6,13 @@ package field
 func ListInstructionSets() []*InstructionSet { return nil }
 
 // No Unit exists without an instruction set, so the methods below are never called.
-const noLanesMessage = "this build has no vector lanes"
+func (*Unit) Gather(*Element, []Number, *Indexes) { requireLanes() }
+func (*Unit) Scatter([]Number, int, *Element)     { requireLanes() }
+func (*Unit) ApplySigns(*Element, *Signs)         { requireLanes() }
 
-func (*Unit) Gather(*Element, []Number, *Indexes) { panic(noLanesMessage) }
-func (*Unit) Scatter([]Number, int, *Element)     { panic(noLanesMessage) }
-func (*Unit) ApplySigns(*Element, *Signs)         { panic(noLanesMessage) }
+// requireLanes has a condition so that static analysis does not take the code after each call for unreachable.
+func requireLanes() {
+	if len(ListInstructionSets()) == 0 {
+		panic("this build has no vector lanes")
+	}
+}

@@ -10,3 +10,5 @@
 | `test/faults` | 549 s | | None. A fourth cluster would save about 80 s, but these tests judge pauses of 400 ms, and [four once failed](bugs/test-7-unsteady-tests.md). |
 
 The simulator does not overlap the process tests: idle priority does not protect a sibling hyperthread or the memory bus.
+
+The first full run with these changes took 1,362 s, beside other work on 12 cores: 352 s until the simulator ended, 391 s for the process tests and 619 s for the fault tests.

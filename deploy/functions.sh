@@ -122,26 +122,49 @@ install_node() {
 # start_node NAME also enables the unit.
 start_node() { run_on_node "$1" "sudo systemctl enable --now zanzibar-$1" </dev/null; }
 
-# check_other_producers NAME fails if NAME is a producer without which no majority of the producers is ready.
-check_other_producers() {
-	local other ready_count=0
-	[[ $1 == producer-* ]] || return 0
-	for other in $(list_nodes producer); do
-		if [[ $other != "$1" ]] && wait_until_ready "$other" 10 >/dev/null; then ready_count=$((ready_count + 1)); fi
+# list_replicas prints the gateways that have a ledger.
+list_replicas() {
+	local name
+	for name in $(list_nodes gateway); do
+		grep -qs '^[[:space:]]*\[replicas\]' "cluster/nodes/$name/node.toml" || echo "$name"
 	done
-	((ready_count * 2 > $(list_nodes producer | wc -l))) ||
-		{ echo "$1 is not restarted: only $ready_count other producers are ready" >&2; return 1; }
+}
+
+# check_other_nodes NAME fails if the cluster needs NAME: if without it no majority of the producers or of the brokers
+# is ready, or no gateway with a ledger.
+check_other_nodes() {
+	local other role=${1%-*} members=() others=() required_count=1 ready_count=0
+	case $role in
+	producer | broker)
+		for other in $(list_nodes "$role"); do members+=("$other"); done
+		required_count=$((${#members[@]} / 2 + 1))
+		;;
+	gateway) for other in $(list_replicas); do members+=("$other"); done ;;
+	*) return 0 ;;
+	esac
+	for other in "${members[@]}"; do [[ $other == "$1" ]] || others+=("$other"); done
+	# A cluster without a spare cannot avoid the pause, and a node that is not ready causes none. But a producer votes
+	# long before it is ready.
+	if [[ $role != producer ]]; then
+		((${#others[@]} >= required_count)) && wait_until_ready "$1" 2 &>/dev/null || return 0
+	fi
+	for other in "${others[@]}"; do
+		if wait_until_ready "$other" 10 >/dev/null; then ready_count=$((ready_count + 1)); fi
+		((ready_count < required_count)) || return 0
+	done
+	echo "$1 is not restarted: only $ready_count of ${others[*]} are ready, expected $required_count" >&2
+	return 1
 }
 
 # restart_staged_node NAME installs the staged program and the workstation's node.toml, and restarts the node.
 # It does not wait until the node is ready.
 restart_staged_node() {
-	check_other_producers "$1" && install_staged_program "$1" && install_configuration "$1" &&
+	check_other_nodes "$1" && install_staged_program "$1" && install_configuration "$1" &&
 		run_on_node "$1" "sudo systemctl restart zanzibar-$1" </dev/null
 }
 
 # restart_nodes NAME... gives each node the workstation's program and node.toml, and restarts it. It stops at the
-# first failure, and restarts a producer only while a majority is ready without it.
+# first failure, and before a node that check_other_nodes says the cluster needs.
 restart_nodes() {
 	local name
 	for name in "$@"; do
@@ -185,7 +208,13 @@ upgrade_nodes() {
 	# Nodes that are not ready, as after a failed upgrade, go first. They go together, because one may wait for another.
 	for name in "${unready[@]}"; do restart_staged_node "$name" || return; done
 	for name in "${unready[@]}"; do wait_until_ready "$name" || return; done
-	for name in "${ready[@]}"; do restart_staged_node "$name" && wait_until_ready "$name" || return; done
+	for role in verifier gateway broker producer; do
+		for name in "${ready[@]}"; do
+			[[ $name != "$role"-* ]] || { restart_staged_node "$name" && wait_until_ready "$name"; } || return
+		done
+		# The program may fail some time after its start, and must then reach no further role.
+		for name in $(list_nodes); do wait_until_ready "$name" >/dev/null || return; done
+	done
 }
 
 # restart_all_staged_nodes installs the staged programs, stops all nodes and starts them again. It continues after a

@@ -170,7 +170,7 @@ func TestOneOfFiveProducersIsRestartedOnlyWhileThreeOthersAreReady(t *testing.T)
 	})
 	for unready, isAllowed := range map[string]bool{"producer-[04]": true, "producer-[34]": false} {
 		output, err := runDeployScript(t, directory,
-			"wait_until_ready() { [[ $1 != "+unready+" ]]; }; check_other_producers producer-0")
+			"wait_until_ready() { [[ $1 != "+unready+" ]]; }; check_other_nodes producer-0")
 		require.Equal(t, isAllowed, err == nil, output)
 	}
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// FormatVersion covers every file of a directory, and rises with the format of any. An earlier release then refuses
 	// the directory, instead of deleting or rewriting as corrupt the files that it cannot decode.
+	// RaiseVersion writes it at each start. A release with a higher one must write that only when it activates its
+	// protocol version, and keep to the earlier formats until then, because going back is a restart.
 	FormatVersion = 3
 	// unusedFormatVersion is that of a directory without data, which every release can use.
 	unusedFormatVersion = 1

@@ -20,6 +20,10 @@ const (
 
 // getBatchSpacing returns the least time between two batches.
 func (m *Machine) getBatchSpacing(now monotime.Time) time.Duration {
+	// A late log reports no queueing delay, and more batches would keep it late. Large payments have their own pace.
+	if m.log.IsLate(now) && !m.sequencer.HasLargeRequests() {
+		return maxBatchSpacing
+	}
 	paymentRate := float64(max(m.tree.Final().Count, m.rotation.Head().Count)) / m.genesis.Interval().Seconds()
 	rateSpacing := min(time.Duration(paymentRate)*spacingPerPaymentRate, maxRateSpacing)
 	return min(max(minBatchSpacing, rateSpacing, m.log.GetQueueingDelay(now)), maxBatchSpacing)

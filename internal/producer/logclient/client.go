@@ -154,9 +154,8 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	for _, g := range c.gateways {
 		period := readPeriod
 		switch {
-		case now-g.getLastContactTime() > c.progressBound:
-			// A gateway probes each producer several times in that time, so its link is stalled. The reads would queue
-			// there, and every broker would sign them all at once when it resumes.
+		case c.isSilent(now, g):
+			// The reads would queue on the link, and every broker would sign them all at once when it resumes.
 			period = silentPeriod
 		case g.isActive && needsLog:
 			period = followPeriod
@@ -189,6 +188,11 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	if needsLog {
 		c.reader.fetcher.Step(now, c.Tree, c.Sender, func() (entrytree.Attempt, bool) { return c.selectFetch(now) })
 	}
+}
+
+// isSilent reports whether the link to g is stalled. A gateway probes each producer several times in progressBound.
+func (c *Client) isSilent(now monotime.Time, g *gateway) bool {
+	return now-g.getLastContactTime() > c.progressBound
 }
 
 // SetDistant says whether the producer's peers are far away, which makes distance the likely cause of a slow log.

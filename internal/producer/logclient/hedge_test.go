@@ -46,3 +46,24 @@ func TestOneHeartbeatPerSpacingTakesBothGateways(t *testing.T) {
 		l.advance(hedgedHeartbeatSpacing / 2)
 	}
 }
+
+func TestHeartbeatsDoNotQueueOnTheLinksOfSilentGateways(t *testing.T) {
+	l := newTestLog()
+	clear(l.roundTrips)
+	l.advance(progressBound)
+	const periodCount = 8
+	for endAt := l.now + periodCount*progressBound; l.now < endAt; l.advance(followPeriod) {
+		l.SendHeartbeat(l.now, new(wire.Heartbeat))
+	}
+	require.Len(t, l.sent, periodCount*activeGatewayCount)
+
+	l.sent = nil
+	heartbeat := &wire.Heartbeat{Sealed: l.branch.Seal().Position()}
+	l.SendHeartbeat(l.now, heartbeat)
+	require.NotEmpty(t, l.sent, "only the links from the gateways may have failed, so a new seal is sent at once")
+
+	l.sent = nil
+	l.ObserveGateway(l.now, wire.Gateway(2))
+	l.SendHeartbeat(l.now, heartbeat)
+	require.NotEmpty(t, l.sent, "one probe restores the heartbeats")
+}

@@ -35,6 +35,9 @@ type writer struct {
 	awaitedAt monotime.Time
 	latency   ackLatency
 
+	// announcedSeal is wire.Heartbeat.Sealed of the last heartbeat that was sent.
+	announcedSeal chain.Position
+
 	mustResend  bool
 	resentAt    monotime.Time
 	activatedAt monotime.Time
@@ -62,6 +65,12 @@ func (c *Client) Append(now monotime.Time, message *wire.Append) {
 
 // SendHeartbeat sends a signed heartbeat to the log. No ack shows a lost heartbeat, so some take both paths.
 func (c *Client) SendHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	isRepeated := heartbeat.Sealed == c.writer.announcedSeal && now-c.hedge.heartbeatAt < c.progressBound
+	if isRepeated && !slices.ContainsFunc(c.gateways, func(g *gateway) bool { return !c.isSilent(now, g) }) {
+		// The heartbeats would queue on the stalled links, and every broker would verify them all when those resume.
+		return
+	}
+	c.writer.announcedSeal = heartbeat.Sealed
 	if now-c.hedge.heartbeatAt < c.Genesis.Scale(hedgedHeartbeatSpacing) {
 		c.sendHedged(now, heartbeat)
 		return
@@ -127,10 +136,19 @@ func (c *Client) getQuorumSequence(tip *chain.Entry) uint64 {
 // GetPacingSequence returns the sequence number up to which the log has taken the entries of tip, or that of tip if
 // the log is down. A log that is merely late still counts, because more large entries would keep it late.
 func (c *Client) GetPacingSequence(now monotime.Time, tip *chain.Entry) uint64 {
-	if timeout := c.Genesis.Interval(); now-c.reader.provenAt > timeout || c.writer.hasWaited(now, timeout) {
+	if c.isLogDown(now) {
 		return tip.Sequence
 	}
 	return max(c.getQuorumSequence(tip), tip.Sequence-uint64(tip.Offset)-1)
+}
+
+// IsLate reports whether the log answers, but too slowly for preconfirmations.
+func (c *Client) IsLate(now monotime.Time) bool { return !c.IsPreconfirming(now) && !c.isLogDown(now) }
+
+// isLogDown reports whether a majority of the brokers has left the reads, or an append, unanswered for one interval.
+func (c *Client) isLogDown(now monotime.Time) bool {
+	timeout := c.Genesis.Interval()
+	return now-c.reader.provenAt > timeout || c.writer.hasWaited(now, timeout)
 }
 
 func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {

@@ -212,8 +212,12 @@ func (s *Sequencer) TakeByOrigin(origin wire.NodeID, maxBytes int) (taken []*Req
 
 // GetWakeTime returns when queued requests can make progress without further input, or false.
 func (s *Sequencer) GetWakeTime(now monotime.Time) (monotime.Time, bool) {
-	hasLarge := s.inbox.large.peek() != nil || s.inbox.resumedLarge.peek() != nil
-	return s.inbox.largeReadyAt, hasLarge && s.inbox.largeReadyAt > now
+	return s.inbox.largeReadyAt, s.HasLargeRequests() && s.inbox.largeReadyAt > now
+}
+
+// HasLargeRequests reports whether a large payment waits for a batch.
+func (s *Sequencer) HasLargeRequests() bool {
+	return s.inbox.large.peek() != nil || s.inbox.resumedLarge.peek() != nil
 }
 
 // ObserveReplication tells the leader's sequencer up to which sequence numbers a peer and the log have its

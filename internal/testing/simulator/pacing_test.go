@@ -38,3 +38,32 @@ func TestLargePaymentsWaitOnlyForALateLog(t *testing.T) {
 		t.Errorf("%d of %d large payments were sequenced in 1 s with the log's acks 300 ms late, expected 40 to %d", count, burstCount, burstCount/2)
 	}
 }
+
+// A broker verifies a signature for each batch and each heartbeat. If the leader sent more of them once its breaker is
+// open, brokers that lack CPU time would never catch up.
+func TestBatchesAreSpacedOnlyForALateLog(t *testing.T) {
+	t.Parallel()
+	countEntries := func(begin fault) int {
+		s := newScenario(t, 1, func(parameters *settings) {
+			limitToLogFaults(parameters)
+			parameters.turnLength = 8
+		})
+		heal := begin(s.cluster)
+		s.advance(1100 * millisecond)
+		earlierCount := len(s.history.entries)
+		s.advance(time.Second)
+		count := len(s.history.entries) - earlierCount
+		heal()
+		s.end()
+		return count
+	}
+	slowBrokerDisks := func(c *cluster) func() {
+		return c.applyToEach(c.brokers, func(n *node) func() { return n.slowDisk(300 * millisecond) })
+	}
+	if count := countEntries(slowBrokerDisks); count > 45 {
+		t.Errorf("%d entries in 1 s with the log's acks 300 ms late, expected at most 45", count)
+	}
+	if count := countEntries(func(c *cluster) func() { return c.freeze(c.gateways) }); count < 100 {
+		t.Errorf("%d entries in 1 s with the log frozen, expected at least 100", count)
+	}
+}

@@ -155,3 +155,25 @@ func TestBurstAtTheEndOfABlock(t *testing.T) {
 		}
 	}
 }
+
+// The candidate has promised its own epoch, so the old leader, which was only paused, has no quorum either.
+func TestCandidateDoesNotWaitForAVoterWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	figures := newWorst(t)
+	for _, pauseDuration := range listMilliseconds(180, 260) {
+		for followerOffset := range 2 {
+			s := newScenario(t, 1, func(parameters *settings) {
+				parameters.fsyncDuration = 10 * millisecond
+				parameters.paymentPeriod = 20 * millisecond
+			})
+			leader := s.findLeader()
+			s.runAfter(pauseDuration, leader.pause())
+			s.advance(100 * millisecond)
+			heal := s.nodes[(leader.index+1+followerOffset)%3].hangDisk()
+			s.advance(100 * millisecond)
+			figures.record("pause", s.waitForPreconfirmation(600*millisecond))
+			heal()
+			s.end()
+		}
+	}
+}

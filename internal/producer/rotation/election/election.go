@@ -241,10 +241,12 @@ func (e *Election) joinHandover(now monotime.Time, oldLeader *tracker.Peer) (pro
 	return 0
 }
 
-// isAboutToOpen reports whether a quorum has recently promised this producer's proposal, on disk or not.
+// isAboutToOpen reports whether a quorum has recently promised this producer's proposal, on disk or not. A promise that
+// waits for a failed disk does not count, because the candidate would refuse the quorum that does not need that disk.
 func (e *Election) isAboutToOpen(now monotime.Time) bool {
 	hasPromised := func(p *tracker.Peer) bool {
-		return e.peers.IsResponsiveVoter(now, p) && p.Status.Promised == e.proposal.Epoch
+		isWriteStalled := p.Status != nil && p.Status.Promise != e.proposal.Epoch && e.peers.HasSlowDisk(p)
+		return e.peers.IsResponsiveVoter(now, p) && p.Status.Promised == e.proposal.Epoch && !isWriteStalled
 	}
 	return e.proposal.Epoch != 0 && now-e.proposal.At < e.timeouts.MaxCandidacy && e.peers.HasQuorum(hasPromised)
 }

@@ -193,7 +193,7 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 			probe.Tip = u.getBestTip()
 		}
 		if u.id == wire.Producer(index) {
-			probe.Final = u.replica.GetNewestFinal()
+			probe.Final = u.replica.GetFinalTarget()
 			probe.PeersCoveredAt = uint64(u.getPeersCoveredTime())
 		}
 		if isBarrier {

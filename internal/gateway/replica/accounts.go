@@ -86,10 +86,10 @@ func (r *Replica) GetReachableFinalHeight() uint64 {
 	return r.accounts.GetFinal().Block
 }
 
-// GetNewestFinal returns the newest position that is known to be final: one that a producer has named, or a committed
-// seal.
-func (r *Replica) GetNewestFinal() chain.Position {
-	if r.awaitedFinal != nil && r.awaitedFinal.Block > r.known.Final.Block {
+// GetFinalTarget returns the seal that the AccountReader must finalize next: the one that the view waits for, or else
+// the newest that a producer has named. The first may be older, because the tree may lack the second for long.
+func (r *Replica) GetFinalTarget() chain.Position {
+	if r.awaitedFinal != nil {
 		return r.awaitedFinal.Position()
 	}
 	return r.known.Final

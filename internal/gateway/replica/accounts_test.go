@@ -64,7 +64,7 @@ func TestViewNeverPassesItsAccountReader(t *testing.T) {
 	r.ObservePositions(seal.Position(), chain.Position{})
 	require.True(t, r.Advance(nil).IsWaiting)
 	require.Zero(t, r.View().Sealed().Block, "a committed block is not shown as provisional")
-	require.Equal(t, seal.Position(), r.GetNewestFinal(), "the sealer must learn that it is final")
+	require.Equal(t, seal.Position(), r.GetFinalTarget(), "the sealer must learn that it is final")
 	r.requireNonce(t, first, 1)
 
 	r.finalizeAtSealer(seal)

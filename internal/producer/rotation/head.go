@@ -65,10 +65,8 @@ func (m *Machine) ObservePositions(committed, final chain.Position) {
 // ObserveFinalSeal records a seal of the tree that came from an archive, which holds only final blocks.
 func (m *Machine) ObserveFinalSeal(seal *chain.Entry) { m.finality.ObserveArchivedSeal(seal) }
 
-// ObserveGatewayFinal records the final seal of the embedded gateway. A head that lacks that seal moves to it.
-func (m *Machine) ObserveGatewayFinal(final chain.Position) {
-	m.finality.ObserveShownFinal(final, m.head)
-}
+// ObserveGatewayFinal records a final seal of the embedded gateway. A head that lacks that seal moves to it.
+func (m *Machine) ObserveGatewayFinal(final chain.Position) { m.finality.ObserveGatewayFinal(final) }
 
 // GetNewFinal returns the newest final seal that the tree holds and has not finalized, or nil.
 func (m *Machine) GetNewFinal() *chain.Entry { return m.finality.FindNewFinal() }

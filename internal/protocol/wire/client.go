@@ -54,7 +54,7 @@ type Probe struct {
 	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
 	// of them may have reached only the gateways whose clients were waiting.
 	Certificates []*chain.Certificate `proto:"9"`
-	// Final is the final seal of an embedded gateway, in a probe of its own producer. Any other receiver ignores it.
+	// Final is a seal that an embedded gateway knows to be final, for its own producer. Any other receiver ignores it.
 	Final chain.Position `proto:"10"`
 	// PeersCoveredAt is set like Final. It is a reading of the clock that the two share: the gateway's view holds, or has
 	// the outcome of, every payment that the other two producers had stored by then.

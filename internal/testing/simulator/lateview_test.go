@@ -96,6 +96,44 @@ func TestSealerThatKnowsOfLaterFinalBlocksTakesThoseThatItDownloaded(t *testing.
 	}
 }
 
+// The survivor holds a seal, and knows only of later positions of its epoch, which it lacks. Its embedded gateway
+// infers that the seal is final, and shows nothing more until the sealer has finalized it.
+func TestSealerFinalizesTheSealThatItsViewWaitsFor(t *testing.T) {
+	t.Parallel()
+	for _, isInSoloChain := range []bool{true, false} {
+		s := newScenario(t, 1, func(parameters *settings) {
+			parameters.allowsVoids = true
+			parameters.turnLength = 100
+			parameters.paymentPeriod = 50 * millisecond
+		})
+		_, _, solo := s.listByRole()
+		s.applyToEach(s.gateways|s.brokers, (*node).stop)
+		if isInSoloChain {
+			s.advanceToSeal(-5 * millisecond)
+		}
+		isDelivered := func(message wire.Message) bool {
+			appended, isAppend := message.(*wire.Append)
+			return isAppend && appended.Entry.Block == 2
+		}
+		s.addLinkFault("loss", linkFault{
+			from: s.producers &^ solo.toSet(), to: solo.toSet(), isTwoWay: true, lossPercent: 100,
+			matches: func(message wire.Message) bool { return !isDelivered(message) },
+		})
+		s.waitUntil("block 3 is final", 2*time.Second, func() bool { return s.history.getFinalHeight() == 3 })
+		s.advance(100 * millisecond)
+		isDelivered = func(message wire.Message) bool {
+			_, isHeartbeat := message.(*wire.Heartbeat)
+			return isHeartbeat
+		}
+		s.advance(100 * millisecond)
+		s.applyToEach(s.producers&^solo.toSet(), (*node).stop)
+		s.advance(5 * time.Second)
+		if height := solo.follower.getFinalHeight(); height != 2 {
+			t.Errorf("in the solo chain %t: the view has final block %d, expected 2", isInSoloChain, height)
+		}
+	}
+}
+
 // The first final block abandons the solo chain. The new one lacks the other final blocks, so it repeats the heights on schedule.
 func TestKnownIssueChainThatLacksAFinalBlockRepeatsHeightsOnSchedule(t *testing.T) {
 	t.Parallel()

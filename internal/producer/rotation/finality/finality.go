@@ -47,12 +47,12 @@ func (t *Tracker) ObserveArchivedSeal(seal *chain.Entry) {
 	t.known.Observe(chain.Position{}, seal.Position())
 }
 
-// ObserveShownFinal records the final seal of the embedded gateway, which shows no chain without it. If head lacks
-// that seal, FindNewFinal returns it even while Final is a later one that no node in reach supplies.
-func (t *Tracker) ObserveShownFinal(final chain.Position, head *chain.Entry) {
+// ObserveGatewayFinal records a final seal of the embedded gateway, whose view stands still until the producer has
+// finalized it. FindNewFinal returns it even while Final is a later one that no node in reach supplies.
+func (t *Tracker) ObserveGatewayFinal(final chain.Position) {
 	t.known.Observe(chain.Position{}, final)
 	seal := t.tree.Get(final.Hash)
-	if !t.isNewSeal(seal) || t.tree.Contains(head, final) {
+	if !t.isNewSeal(seal) {
 		return
 	}
 	// A final block of an earlier generation may be lost, and so conflict with a vote in the newest one.

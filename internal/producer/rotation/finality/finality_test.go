@@ -37,23 +37,24 @@ func TestEntryThatIsNoSealDoesNotBecomeFinal(t *testing.T) {
 	require.Nil(t, tracker.FindNewFinal())
 }
 
-func TestShownSealIsFinalizedOnlyIfTheHeadLacksIt(t *testing.T) {
+func TestSealOfTheGatewayIsFinalizedWhileALaterOneIsMissing(t *testing.T) {
 	tracker, first, second, _ := newTracker(1)
 	tracker.Observe(chain.Position{}, chain.Position{Block: 9, Hash: [32]byte{1}})
 	require.True(t, tracker.IsBehind())
-	tracker.ObserveShownFinal(first.Position(), second)
 	require.Nil(t, tracker.FindNewFinal())
-	tracker.ObserveShownFinal(second.Position(), first)
+	tracker.ObserveGatewayFinal(first.Position())
+	require.Same(t, first, tracker.FindNewFinal())
+	tracker.ObserveGatewayFinal(second.Position())
 	require.Same(t, second, tracker.FindNewFinal())
 }
 
 func TestBlockOfAnEarlierGenerationDoesNotBecomeFinal(t *testing.T) {
 	epoch := chain.GetNextGenerationEpoch(0, 0)
 	for promised, voted := range map[uint64]uint64{epoch: 0, 1: epoch + 1} {
-		tracker, first, lost, _ := newTracker(promised)
+		tracker, _, lost, _ := newTracker(promised)
 		tracker.RecordVote(voted)
 		tracker.Observe(lost.Position(), lost.Position())
-		tracker.ObserveShownFinal(lost.Position(), first)
+		tracker.ObserveGatewayFinal(lost.Position())
 		require.Nil(t, tracker.FindNewFinal(), "promised %d, voted %d", promised, voted)
 	}
 }

@@ -172,6 +172,8 @@ func TestBlocksObeyChangedLimits(t *testing.T) {
 		chain.SettingBlockByteLimit: 1 << 20, chain.SettingBlockGasLimit: chain.MinBlockGasLimit,
 	} {
 		s := newSignedScenario(t, 1, chain.ProtocolVersion2)
+		// The first change may have raised the base fee, and one underpriced payment would strand the rest of a burst.
+		s.offersOnlyCurrentPrices = true
 		change := s.draftIntegerChange(setting, limit)
 		s.recordChange(s.findLeader(), change)
 		height := uint64(change.Height)

@@ -92,7 +92,7 @@ func (o *operator) submitChanges() {
 
 // drawGasPrice returns the price that a new payment offers.
 func (c *cluster) drawGasPrice() uint64 {
-	if c.changeCount == 0 || c.drawPercent(outdatedPricePercent) {
+	if c.changeCount == 0 || !c.offersOnlyCurrentPrices && c.drawPercent(outdatedPricePercent) {
 		return c.genesis.BaseFee
 	}
 	_, greatest := c.history.finalState.GetSchedule().GetBaseFeeRange(c.history.getFinalHeight())

@@ -61,6 +61,8 @@ type settings struct {
 	paymentWeight int
 	// changeCount is the number of configuration changes. With 0, signatures are constants unless hasRealSignatures.
 	changeCount int
+	// offersOnlyCurrentPrices keeps those changes from leaving some payments underpriced.
+	offersOnlyCurrentPrices bool
 	// hasRealSignatures makes the wallets sign too, as the planner of a recovery requires.
 	hasRealSignatures bool
 	// forbidsHeightExemptions is set in a random run until its faults exceed those of the log and the loss of one producer.

@@ -126,7 +126,11 @@ func (r *run) fetchChainParameters(ctx context.Context) (*feeTerms, error) {
 		if terms.tipCap.Cmp(terms.feeCap) > 0 {
 			terms.feeCap = terms.tipCap
 		}
-		return genesis.Validate()
+		if err := genesis.Validate(); err != nil {
+			return err
+		}
+		r.updateBoundChanges(ctx, client)
+		return nil
 	})
 }
 

@@ -285,6 +285,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 		}
 		r.history.Voids, r.history.Proofs = r.voids, proofs.fetchMissing(auditContext)
 		r.history.Statuses = outcomes.finish(auditContext)
+		r.updateBoundChanges(auditContext, r.clients.final[r.heads.pickCurrentNode()])
 	}
 	r.collectHistory()
 	return r.history, scriptErr

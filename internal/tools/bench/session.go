@@ -35,6 +35,11 @@ type NodeStatus struct {
 // GetTime returns the time since the start of the load.
 func (s *Session) GetTime() time.Duration { return s.run.getTime() }
 
+// GetStalenessGrace is that of checker.History, with the configuration changes from before the load.
+func (s *Session) GetStalenessGrace(block uint64) time.Duration {
+	return s.run.history.GetStalenessGrace(block)
+}
+
 // GetGenesis returns the parameters of the chain.
 func (s *Session) GetGenesis() *chain.Genesis { return s.run.history.Genesis }
 

@@ -166,7 +166,18 @@ func Check(history *History) *Result {
 	return result
 }
 
-// GetStalenessGrace returns for how long into an outage of the log a client may get a preconfirmation.
-func GetStalenessGrace(genesis *chain.Genesis) time.Duration {
-	return chain.Schedule{Genesis: genesis}.GetFreshnessBound(0) + genesis.Scale(stalenessMargin)
+// GetStalenessGrace returns for how long into an outage of the log a client may get a preconfirmation in block.
+func (h *History) GetStalenessGrace(block uint64) time.Duration {
+	// A node applies the bound of its first block that is not final, which may be the one before.
+	bound := max(h.getFreshnessBound(block), h.getFreshnessBound(max(block, 1)-1))
+	return bound + h.Genesis.Scale(stalenessMargin)
+}
+
+func (h *History) getFreshnessBound(block uint64) time.Duration {
+	for _, change := range slices.Backward(h.BoundChanges) {
+		if change.Height <= block {
+			return change.Bound
+		}
+	}
+	return chain.Schedule{Genesis: h.Genesis}.GetFreshnessBound(0)
 }

@@ -219,6 +219,16 @@ var doctoredHistories = []struct {
 	}},
 	{"another gateway frozen", "", func(h *History) { addFault(h, 4*second, "freeze", gateways[1:], nil) }},
 	{"answering gateway frozen", freshness, func(h *History) { addFault(h, 4*second, "freeze", gateways[:1], nil) }},
+	{"freeze within a raised bound", "", func(h *History) {
+		h.BoundChanges = []BoundChange{{Height: 2, Bound: 900 * time.Millisecond}}
+		addFault(h, 4*second, "freeze", gateways[:1], nil)
+		addFault(h, 5400*time.Millisecond, "heal", gateways[:1], producers)
+	}},
+	{"freeze beyond a lowered bound", freshness, func(h *History) {
+		h.BoundChanges = []BoundChange{{Height: 2, Bound: 900 * time.Millisecond}, {Height: 4, Bound: second / 4}}
+		addFault(h, 4*second, "freeze", gateways[:1], nil)
+		addFault(h, 5400*time.Millisecond, "heal", gateways[:1], producers)
+	}},
 	{"freeze healed", "", func(h *History) {
 		addFault(h, 4600*time.Millisecond, "freeze", gateways[:1], nil)
 		addFault(h, 5400*time.Millisecond, "heal", gateways[:1], producers)

@@ -19,7 +19,8 @@ import (
 // that is final at its Slot is stored with a zero Hash, because its block holds the hash.
 const (
 	// FormatVersion is the version of the history file. Version 3 adds the protocol version of the genesis and the
-	// members of a proof, which gob would drop for an earlier reader. Version 4 adds WalletCalls.
+	// members of a proof, which gob would drop for an earlier reader. Version 4 adds WalletCalls and
+	// BoundChanges.
 	FormatVersion     = 4
 	headerFormat      = "zanzibar-history %04d\n"
 	recordsPerSegment = 1 << 16

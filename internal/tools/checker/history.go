@@ -22,7 +22,9 @@ type History struct {
 	Description []string
 	// Genesis is nil for a plain Ethereum endpoint.
 	Genesis *chain.Genesis
-	Nodes   []Node
+	// BoundChanges is in the order of the chain's configuration changes. It is new in format version 4.
+	BoundChanges []BoundChange
+	Nodes        []Node
 
 	Payments []Payment
 	// Statuses holds a last lookup for accepted payments that are not where their answer put them.
@@ -49,6 +51,12 @@ type History struct {
 	Findings []Finding
 	Usage    []Usage
 	Floor    *Floor
+}
+
+// BoundChange is the freshness bound from a block on, after a change of the maximum round trip.
+type BoundChange struct {
+	Height uint64
+	Bound  time.Duration
 }
 
 // The roles of a Node.

@@ -48,6 +48,9 @@ func (h *History) Merge(other *History) error {
 	h.Merchants = append(h.Merchants, other.Merchants...)
 	h.Findings = append(h.Findings, other.Findings...)
 	h.Floor = cmp.Or(h.Floor, other.Floor)
+	if len(other.BoundChanges) > len(h.BoundChanges) {
+		h.BoundChanges = other.BoundChanges
+	}
 
 	h.Heads = append(h.Heads, other.Heads...)
 	slices.SortStableFunc(h.Heads, func(a, b Head) int { return cmp.Compare(a.SeenAt, b.SeenAt) })

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -302,10 +303,14 @@ func (e *evidence) checkFreshness() Verdict {
 			staleWindows[index] = findFaultWindows(e.History, func(state *clusterState) bool { return state.isGatewayStale(node.Name) })
 		}
 	}
-	grace := GetStalenessGrace(e.Genesis)
 	exposedCount := 0
+	var greatestGrace time.Duration
 	for index := range e.Payments {
 		payment := &e.Payments[index]
+		grace := e.GetStalenessGrace(payment.Slot.Block)
+		if payment.Outcome == OutcomePreconfirmed {
+			greatestGrace = max(greatestGrace, grace)
+		}
 		// A resend may repeat a preconfirmation that was earned before the outage, so the log is
 		// judged from the first send, and the answering gateway from the last.
 		cause := "the log was unreachable"
@@ -322,6 +327,7 @@ func (e *evidence) checkFreshness() Verdict {
 			verdict.addViolation("%s, although %s since %s", e.describePayment(payment), cause, formatTime(outage.start))
 		}
 	}
-	verdict.Evidence = fmt.Sprintf("%d payments were sent and answered during a recorded outage, after a grace of %s", exposedCount, grace)
+	verdict.Evidence = fmt.Sprintf("%d payments were sent and answered during a recorded outage, after a grace of %s",
+		exposedCount, cmp.Or(greatestGrace, e.GetStalenessGrace(0)))
 	return verdict
 }

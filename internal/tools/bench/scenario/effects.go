@@ -86,7 +86,7 @@ var effects = map[string]effect{
 		return o.countPayments(o.since, func(payment *checker.Payment) bool { return payment.Outcome == checker.OutcomePreconfirmed }) > 0
 	}},
 	"final-only": {"new payments become final, and none is preconfirmed", func(o *observation) bool {
-		start := o.since + checker.GetStalenessGrace(o.session.GetGenesis())
+		start := o.since + o.session.GetStalenessGrace(o.sealedHeight+1)
 		return o.countPayments(start, func(payment *checker.Payment) bool { return payment.Outcome == checker.OutcomeFinal }) > 0 &&
 			o.countPayments(start, func(payment *checker.Payment) bool { return payment.Outcome == checker.OutcomePreconfirmed }) == 0
 	}},

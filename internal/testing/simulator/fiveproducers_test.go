@@ -1,8 +1,6 @@
 package simulator
 
 import (
-	"context"
-	"runtime"
 	"testing"
 	"time"
 
@@ -17,14 +15,7 @@ func runSeedRange(t *testing.T, firstSeed uint64, seedCount int) *Summary {
 	if testing.Short() {
 		seedCount = max(1, seedCount/20)
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	summary := RunSeeds(ctx, firstSeed, uint64(seedCount), runtime.GOMAXPROCS(0), func(result Result) {
-		t.Errorf("seed %d: %v", result.Seed, result.Violation)
-		cancel()
-	})
-	t.Log(summary)
-	return summary
+	return runSeedsUntilViolation(t, firstSeed, seedCount)
 }
 
 func TestRandomSeedsOfFiveProducers(t *testing.T) {

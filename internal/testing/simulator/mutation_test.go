@@ -232,6 +232,7 @@ func TestMutations(t *testing.T) {
 				patches = append([]patch{disableAssertions}, patches...)
 			}
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, patches), "-vet=off", "-count=1", "-failfast", "-run", pattern, ".")
+			command.Env = append(os.Environ(), expectedCheckVariable+"="+string(current.check))
 			output, err := command.CombinedOutput()
 			_, report, isReported := strings.Cut(string(output), "["+string(current.check)+"]")
 			if err == nil || !isReported {

@@ -3,11 +3,31 @@ package simulator
 import (
 	"bytes"
 	"context"
+	"os"
 	"reflect"
 	"runtime"
 	"testing"
 	"time"
 )
+
+// expectedCheckVariable names the environment variable with the check that must report a mutation. A defect breaks
+// several checks, and any change of timing decides anew which of them the first failing seed shows.
+const expectedCheckVariable = "ZANZIBAR_EXPECTED_CHECK"
+
+// runSeedsUntilViolation stops at the first violation, or at the first of the check in expectedCheckVariable.
+func runSeedsUntilViolation(t *testing.T, firstSeed uint64, seedCount int) *Summary {
+	expectedCheck := Check(os.Getenv(expectedCheckVariable))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	summary := RunSeeds(ctx, firstSeed, uint64(seedCount), runtime.GOMAXPROCS(0), func(result Result) {
+		t.Errorf("seed %d: %v", result.Seed, result.Violation)
+		if expectedCheck == "" || result.Violation.Check == expectedCheck {
+			cancel()
+		}
+	})
+	t.Log(summary)
+	return summary
+}
 
 func TestRandomSeeds(t *testing.T) {
 	const seedsPerCore, maxSeedCount = 250, 3000
@@ -17,13 +37,7 @@ func TestRandomSeeds(t *testing.T) {
 	} else if testing.Short() {
 		seedCount /= 20
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	summary := RunSeeds(ctx, 1, uint64(seedCount), runtime.GOMAXPROCS(0), func(result Result) {
-		t.Errorf("seed %d: %v", result.Seed, result.Violation)
-		cancel()
-	})
-	t.Log(summary)
+	summary := runSeedsUntilViolation(t, 1, seedCount)
 	if counts := summary.Counts; !t.Failed() && seedCount >= seedsPerCore && min(counts.SoloEpochs, counts.Voids, counts.Rejections, counts.OldAnswers, counts.Reads) == 0 {
 		t.Errorf("the seeds left a part of the protocol unexercised: %+v", counts)
 	}

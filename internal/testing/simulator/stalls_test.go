@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // stallRepeatedly lets each of nodes run for up to maxRunDuration and then pause for up to maxStallDuration, in turn,
@@ -42,11 +44,12 @@ func TestStallsOfAllProducersCauseSoloEpochsAndVoidNothing(t *testing.T) {
 	for _, producerCount := range []int{3, 5} {
 		s := newStallScenario(t, producerCount)
 		s.allowsWithdrawnBlocks = true
-		s.stallRepeatedly(s.producers, 10*time.Second, 1500*millisecond, 700*millisecond)
-		s.end()
-		if s.history.soloOpenCount == 0 {
-			t.Errorf("%d producers: no solo epoch, expected at least one", producerCount)
+		const minSoloEpochCount = 3
+		for s.history.soloOpenCount < minSoloEpochCount {
+			require.Less(t, s.now, 2*time.Minute, "%d producers opened too few solo epochs", producerCount)
+			s.stallRepeatedly(s.producers, 5*time.Second, 700*millisecond, 700*millisecond)
 		}
+		s.end()
 	}
 }
 

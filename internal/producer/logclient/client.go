@@ -27,7 +27,7 @@ const (
 	closingRunLength = 2
 	// readPeriod is the time between reads of an active gateway, and followPeriod that while the producer
 	// needs the log. While a replacement is sought, searchPeriod is that of any other gateway that answers,
-	// and the last two are those of one that has not.
+	// and the last two are those of one that has not. A follower uses the last for a slow gateway too.
 	readPeriod               = 80 * time.Millisecond
 	searchPeriod             = 60 * time.Millisecond
 	followPeriod             = 25 * time.Millisecond
@@ -162,6 +162,9 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 		case g.isActive:
 		case !isSearching && !isSurveying:
 			continue
+		case tip == nil && !needsLog && !c.isDistant && c.isSlow(g):
+			// A read after each answer would take all the time that slow brokers have left.
+			period = followerUnansweredPeriod
 		case g.readAt > g.breaker.GetProgressTime() && !c.needsOverlappingReads(now, g):
 			// Each read costs every broker a signature. Slow brokers must not get more of them for being slow.
 			period = unansweredPeriod
@@ -202,8 +205,10 @@ func (c *Client) SetDistant(isDistant bool) { c.isDistant = isDistant }
 // needsOverlappingReads reports whether g has a current proof, which the answer to a read that is sent after the
 // previous answer would renew too late.
 func (c *Client) needsOverlappingReads(now monotime.Time, g *gateway) bool {
-	return c.isDistant && g.roundTrip > c.progressBound/3 && g.breaker.GetProgressAge(now) <= c.progressBound
+	return c.isDistant && c.isSlow(g) && g.breaker.GetProgressAge(now) <= c.progressBound
 }
+
+func (c *Client) isSlow(g *gateway) bool { return g.roundTrip > c.progressBound/3 }
 
 func (c *Client) getSurveyDuration() time.Duration {
 	if !c.isDistant {

@@ -19,6 +19,8 @@ type testLog struct {
 	branch   *chainfixture.Branch
 	now      monotime.Time
 	needsLog bool
+	// isFollower steps the client without a tip.
+	isFollower bool
 	// roundTrips holds the delay of each gateway that answers reads.
 	roundTrips map[wire.NodeID]time.Duration
 	// The first answeringCount brokers answer a read with view.
@@ -68,7 +70,11 @@ func (l *testLog) advance(duration time.Duration) {
 		for gateway := range l.roundTrips {
 			l.ObserveGateway(l.now, gateway) // Its probe arrives.
 		}
-		l.Step(l.now, l.branch.Head(), l.needsLog)
+		tip := l.branch.Head()
+		if l.isFollower {
+			tip = nil
+		}
+		l.Step(l.now, tip, l.needsLog)
 	}
 }
 

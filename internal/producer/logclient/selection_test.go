@@ -64,3 +64,20 @@ func TestReadsDoNotQueueOnTheLinksOfSilentGateways(t *testing.T) {
 	l.advance(2 * followPeriod)
 	require.True(t, l.hasClosedGateway(l.now), "the first probe after the silence restores the reads")
 }
+
+// Each read costs every broker a signature. With a read after each answer, the followers would keep slow brokers slow.
+func TestFollowerSearchesSlowGatewaysRarely(t *testing.T) {
+	l := newTestLog()
+	l.isFollower = true
+	delete(l.roundTrips, wire.Gateway(0))
+	l.roundTrips[wire.Gateway(2)] = progressBound / 2
+	l.advance(time.Second)
+	spare := l.findGateway(wire.Gateway(2))
+	earlierCount := spare.readCount
+	l.advance(5 * followerUnansweredPeriod)
+	require.LessOrEqual(t, spare.readCount-earlierCount, 5)
+
+	l.isFollower = false
+	l.advance(2 * progressBound)
+	require.Equal(t, []uint16{1, 2}, l.listActiveIndexes(), "a leader takes a slow gateway in place of a dead one")
+}

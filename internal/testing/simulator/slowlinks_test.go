@@ -16,6 +16,8 @@ func newSlowLinks(t *testing.T, producerCount int, isLeader bool, delay time.Dur
 	if !isLeader {
 		slow = s.nodes[(slow.index+1)%producerCount]
 	}
+	// A payment at a gateway would otherwise wait for a predecessor that its wallet has sent to that producer.
+	s.clients.avoided = slow.toSet()
 	s.addLinkFault("delay", linkFault{from: s.producers | s.gateways, to: slow.toSet(), isTwoWay: true, delay: delay})
 	s.advance(maxSlowLeadDuration)
 	return s, slow

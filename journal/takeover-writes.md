@@ -34,10 +34,13 @@ A candidate that heard the old leader again during those writes withdrew, althou
 | With overlapping reads of any slow log | 1,088, 190, 1,299 |
 | With those only between distant sites | 199, 243, 185, 658, 361, 175 |
 
-In the runs that were read, the long pauses followed a heal or a resume, not a loss. In one, the log's round trip rose to 145 ms for all producers, and their breakers opened. The likely cause is the burst of withheld messages, and then
-every producer's search for another gateway. That is not traced further, and is open.
+In the runs that were read, the long pauses followed a heal or a resume, not a loss. In one, the log's round trip rose to 145 ms for all producers, and their breakers opened. The cause is in [promise-150](bugs/promise-150-late-log-gets-more-batches.md).
 
-## A seed that is not explained
+## Stalls of a live quorum
 
-At 19feea9d, seed 1,110,000,440,002 has no view with a new block for over 1.5 s. It has the default bound and light gateways. A solo survivor learns of final blocks that it cannot fetch, and its own view stops following its seals,
-which stay on time. That resembles the documented limit of a survivor that waits for a final block. It was not checked on an earlier build, which lacks that range of seeds.
+On separate machines, an overloaded leader once went solo with every node up, and sealed a void mark. It held every batch that it had preconfirmed, and the next leader built on its block, so the mark voided nothing.
+A solo chain displaces a preconfirmed batch only with two more seals than the quorum's chain. So the quorum must stand still for over an interval, while the solo producer gets that batch neither from a peer nor from the log. Promise 1 then demands those seals.
+
+In the simulator, 150 runs with repeated stalls of all producers, of up to 2.5 s each, and 300 with slow disks, slow or withholding links and pauses of up to 1.2 s, voided nothing. `TestStallsOfAllProducersCauseSoloEpochsAndVoidNothing` keeps one of them.
+
+A leader whose links drip, with a delay that grows by 1 s each second, pauses preconfirmations for 0.7 to 1.5 s: it hands over in time, but that message is late too.

@@ -20,5 +20,15 @@ The first guess, that the producers' search for another gateway kept the log lat
 - A log that answers within an interval, but is too late for preconfirmations, gets the greatest spacing. `TestBatchesAreSpacedOnlyForALateLog` counted 180 entries a second before, and allows 45.
   The first version also spaced large payments, which failed `TestLargePaymentsWaitOnlyForALateLog` with a distant log. They keep their own pace.
 - A leader that hears no gateway sends the log one heartbeat for each seal and each 250 ms, not 40 a second (`TestHeartbeatsDoNotQueueOnTheLinksOfSilentGateways`).
+- A follower reads through a slow spare gateway every 600 ms, not after each answer (`TestFollowerSearchesSlowGatewaysRarely`: 38 reads in 3 s before, 5 now).
+
+**Result.** The longest pause, with other jobs on the same cores, whose load varied. So only neighbouring runs are comparable, and those only roughly.
+
+| Simulator processes | Fixes | Before, ms | After, ms |
+| --- | --- | --- | --- |
+| 6 | The first two | 4,279, 7,628 | 3,067, 5,186, 2,035 |
+| 4 | All three | 1,841, 439 | 710, 595 |
+
+Brokers that get no more CPU time than their steady load needs still miss the limit: a returning producer's links and reads are then a backlog that nothing drains.
 
 **Cost.** While the log is late, and in the first second of its outage, acceptance takes up to 25 ms longer.

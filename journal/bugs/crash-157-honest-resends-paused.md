@@ -9,4 +9,4 @@ The pause is a position in one queue, behind up to 1,024 calls of each flooding 
 
 **Tests.** `TestOnlyMostlyWastedConnectionsAreRateLimited` paused a sender with 80% useful calls for 1.6 s without the credit. `TestOnlyTheFirstRepeatOfARecentPaymentIsAResend` is new.
 
-**What it leaves.** A flood may replay each recent payment once at each node, and more often if the chain has far over 262,144 in 10 s. A flood that reconnects is not limited.
+**What it leaves.** A flood may replay each recent payment once at each node, and more often if the chain has far over 262,144 in 10 s. A flood that reconnects is [not limited](crash-158-floods-that-reconnect.md).

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -15,10 +16,16 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // measureServing returns the virtual time in which one WebSocket makes the calls of methods, repeatCount times over.
-func measureServing(t *testing.T, repeatCount int, methods ...string) (elapsed time.Duration) {
+func measureServing(t *testing.T, repeatCount int, methods ...string) time.Duration {
+	return measureConnections(t, 1, repeatCount, methods...)
+}
+
+// measureConnections is measureServing for connectionCount consecutive WebSockets.
+func measureConnections(t *testing.T, connectionCount, repeatCount int, methods ...string) (elapsed time.Duration) {
 	synctest.Test(t, func(*testing.T) {
 		server := NewServer(Options{})
 		defer server.endDraining()
@@ -44,11 +51,13 @@ func measureServing(t *testing.T, repeatCount int, methods ...string) (elapsed t
 		for _, method := range methods {
 			frames.WriteString(encodeClientFrame(ws.OpText, true, buildRequest("1", method, `"0xab"`)))
 		}
-		near, far := net.Pipe()
-		defer near.Close()
-		go func() { _, _ = io.Copy(io.Discard, far) }()
 		start := time.Now()
-		newFrameServer(strings.Repeat(frames.String(), repeatCount))(server, &socket.Conn{Conn: near})
+		for range connectionCount {
+			near, far := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, far) }()
+			newFrameServer(strings.Repeat(frames.String(), repeatCount))(server, &socket.Conn{Conn: near})
+			_ = near.Close()
+		}
 		elapsed = time.Since(start)
 	})
 	return elapsed
@@ -69,4 +78,15 @@ func TestOnlyMostlyWastedConnectionsAreRateLimited(t *testing.T) {
 	require.Zero(t, measureServing(t, callCount/runLength, runs...))
 	saved := slices.Concat(slices.Repeat([]string{"useful"}, 30_000), slices.Repeat([]string{"invalid"}, 30_000))
 	require.Greater(t, measureServing(t, 1, saved...), leastTime, "the credit is bounded")
+}
+
+func TestKnownIssueFloodThatReconnectsIsNotRateLimited(t *testing.T) {
+	const callCount = 3 * wasteBurstCount
+	elapsed := measureConnections(t, callCount/freeWasteCount, freeWasteCount, "invalid")
+	knownbug.ExpectFailure(t, "crash-158", func() error {
+		if elapsed == 0 {
+			return fmt.Errorf("%d invalid calls caused no pause", callCount)
+		}
+		return nil
+	})
 }

@@ -25,6 +25,7 @@ func (c *cluster) requireRepairOfAFlippedByte(name string) {
 	}, waitTimeout, pollPeriod, "the first block file must become a segment")
 	expected, err := archivetest.ReadSegment(paths[0])
 	require.NoError(c.t, err)
+	require.Zero(c.t, c.getMetric(name, corruptCountMetric), "an earlier count would skip the corruption")
 
 	start := time.Now()
 	// The copy for a late proof may have read the byte before its corruption.

@@ -14,5 +14,5 @@ ethers reports a receipt poll without a response as the failure of its payment. 
 
 **Tests.** `TestWaitingPollKeepsItsConnectionAtAFullPort` got an EOF at both limits before. `TestWaitingPollsLeaveHalfOfTheirClientsShareToPayments` replaces a test that required the share to be returned always.
 
-**With real processes,** a gateway at 40% of its CPU time with `max_connections = 2000` got 600 polling connections and a stream of idle ones for 15 s. 723 polls lost their connection before, and 88 after, in one run each.
-A request can still meet the close of a connection that was idle when it was sent. The 24 stock clients beside them reported no failure in either run.
+**With real processes,** a gateway at 40% of its CPU time with `max_connections = 2000` got 600 polling connections and a stream of idle ones for 15 s. 723 and 1,674 polls lost their connection before, and 88 and 43 after.
+A request can still meet the close of a connection that was idle when it was sent. The 24 stock clients beside them reported no failure in any run.

@@ -36,3 +36,17 @@ Verifiers get payments only under a heavy load, so they were checked by hand: at
 - The status page had each node's release only in a tooltip.
 
 **Not covered.** The next protocol version of the overlay differs only in its number. No release has yet raised the data directory's version at an activation instead of at its start: `RaiseVersion` must then move.
+
+## An independent check
+
+A model that had written none of this ran real processes on four shared vCPUs, each under `zanzibar bench` with all its checks. None had a wrong answer or a void.
+
+| Run | Steps |
+| --- | --- |
+| 20 nodes, 100,000 wallets, 3,000/s | The base to main and back. The worst block gap was 1.015 s. |
+| A private chain with a light gateway, a retention of 12 blocks, `store_state` and an object storage, 1,000/s | Up, back, a restore of the later build's backup by the base, an empty disk, and up again. `submit` refused while a producer, a broker or a gateway was down. Four nodes then missed the activation, and caught up. |
+| A cancelled activation, 1,000/s | `check-upgrade` refused the base after the record, and passed after the cancellation. The base then ran on all nodes, past the cancelled height. |
+| A chain of 872b478 with a changed fee and key | Its data, proof, backup, bench history and a payroll that was killed after 512 of 3,000 rows opened, and nobody was paid twice. Three nodes missed the activation of version 2, and caught up. |
+
+The builds of the second and third run saved a snapshot every 16,000 payments, a delta every 3,000 and a block file every 8 blocks, so that a short run had all of them.
+Reading the script found [ops-160](bugs/ops-160-upgrade-misses-lost-nodes.md).

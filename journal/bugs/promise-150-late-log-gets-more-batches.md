@@ -27,7 +27,7 @@ The first guess, that the producers' search for another gateway kept the log lat
 | Simulator processes | Fixes | Before, ms | After, ms |
 | --- | --- | --- | --- |
 | 6 | The first two | 4,279, 7,628 | 3,067, 5,186, 2,035 |
-| 4 | All three | 1,841, 439 | 710, 595 |
+| 4 | All three | 1,841, 439, 1,511, 1,211, 214 | 710, 595, 291, 365, 222 |
 
 Brokers that get no more CPU time than their steady load needs still miss the limit: a returning producer's links and reads are then a backlog that nothing drains.
 

@@ -103,3 +103,31 @@ So the targets of 90% and of 150 ms exclude each other for these clients. It end
 
 **The scan of the timers** was already paced to a tenth of a core, which is what the worst profile of the separate machines shows. Half of it was one cache miss, for the call's timeout.
 With a copy in the waiter, `BenchmarkScanOfABacklog` went from 116 and 136 to 60 ns per payment, in two runs each on the busy machine.
+
+### On processes
+
+The same shared Xeon, at a load average of 50 to 200, loopback, 3 producers, 5 brokers, 4 gateways and 2,000,000 wallets. The fsync cost was not measured. The generator had two cores of its own.
+**The capacity of six cores moved from about 80,000 to over 150,000/s within ten minutes,** so only runs at the same time compare.
+
+Two clusters at once, on two cores each, which swapped their cores for the second run. Spread senders in batches of 20 offered 72,000/s for 10 s, and then 12,000/s with resends. The capacity was not measured.
+
+| Pair | Build | Goodput in the surge | In the next 12 s | Admitted p99 |
+| --- | --- | --- | --- | --- |
+| 1 | Before the reserved share (about 326000df) | 23,100; 18,000 | 25,600; 14,800 | 4.7; 5.0 s |
+| 1 | After (f2594d11) | 25,000; 19,100 | 25,300; 14,900 | 1.3; 1.7 s |
+| 2 | After, but a batch hides its successes | 19,200; 17,300 | 17,700; 13,600 | 4.8; 5.0 s |
+| 2 | After | 18,500; 18,300 | 16,000; 13,400 | 2.1; 3.0 s |
+
+So the goodput is unchanged, and the lower p99 is from ending parked calls, which are then failed attempts. One pair of consecutive runs on three cores, at 150,000/s, was worse: 32,600 and 26,100/s against 35,300 and 36,600/s before.
+
+Six cores, 47590a01, 12 s of surge on a base of 25,000/s, one run each:
+
+| Clients, offered/s | Goodput in the surge | Admitted p50, p99 | Recovery |
+| --- | --- | --- | --- |
+| Spread, 150,000 | 53,600 | 0.20, 3.9 s | Over 25 s |
+| The same, six minutes later | 150,000, so no overload | 0.05, 0.25 s | 0 s |
+| Spread, 300,000 | 57,500 | 0.43, 2.9 s | Over 25 s |
+| One gateway each, 150,000 | 109,100 | 0.18, 1.8 s | 10 s |
+| Independent wallets, 150,000, two runs | 96,000; 100,500 | 1.4, 4.1 s; 0.9, 4.1 s | 9 s; 7 s |
+
+The worst block gap was 1.03 s, and no check failed. The wallets' latency is mostly their generator's: it used both its cores, and left up to 66 MB of answers unread, while the gateways left at most 13 MB of calls.

@@ -54,10 +54,10 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 	// The backoff and the stagger would otherwise leave a late seal to the watchdog.
 	isSealLate := now-m.GetSealTime() >= m.timeouts.MaxSealLateness &&
 		now-m.election.GetLeaderSeenTime() >= m.timeouts.TakeoverTimeout
-	// A slow load has left no time for the timeouts of an election.
+	// A slow load has left no time for the timeouts of an election. With a slow disk, the next step would step down again.
 	isFirstSealLate := now-m.startup.startedAt >= m.timeouts.MaxFirstSealDelay &&
 		!m.peers.HasQuorum(func(p *tracker.Peer) bool { return p.Status != nil }) &&
-		m.election.FindSoloLeader(now) == nil
+		m.election.FindSoloLeader(now) == nil && !m.peers.HasSlowOwnDisk(now)
 	if !isTimedOut && !isSealLate && !isFirstSealLate {
 		return false
 	}

@@ -62,6 +62,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | loss-56 | fixed | [blocks restored from the storage never got a finality proof](bugs/loss-56-restored-finality-stays-incomplete.md) |
 | loss-57 | fixed | [the index of pruned blocks was not copied once it had moved to the storage](bugs/loss-57-index-of-pruned-blocks-in-the-storage.md) |
 | loss-58 | fixed | [a block that expired before its finality signatures never stored them](bugs/loss-58-blocks-expire-before-their-signatures.md) |
+| loss-59 | fixed | [a delta lacked the asset balances that a replay had changed](bugs/loss-59-delta-lacks-replayed-balances.md) |
 | security-1 | fixed | [one request ends any node](bugs/security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](bugs/security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](bugs/security-3-unrecorded-key-change.md) |
@@ -91,9 +92,11 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | security-27 | fixed | [a flood of invalid tokens delayed every payment with a new token](bugs/security-27-invalid-tokens-delay-new-ones.md) |
 | security-28 | fixed | [`eth_call` gave any balance to a caller without a token](bugs/security-28-call-shows-any-balance.md) |
 | security-29 | fixed | [a public hash confirmed a guess of a private payment](bugs/security-29-unsigned-data-can-be-guessed.md) |
-| security-30 | **open** | [whoever may take an account's money can read its balance without a trace](bugs/security-30-refusal-shows-a-balance.md) |
+| security-30 | fixed | [whoever may take an account's money can read its balance without a trace](bugs/security-30-refusal-shows-a-balance.md) |
 | security-31 | fixed | [a block of the object storage needed only a valid seal](bugs/security-31-storage-block-that-is-not-final.md) |
 | security-32 | fixed | [the refusal of a `history_url` repeated its secret](bugs/security-32-secret-in-a-refused-url.md) |
+| security-33 | fixed | [a height that was linked once vouched for any final block of that height](bugs/security-33-linked-height-vouches-for-another-block.md) |
+| security-34 | fixed | [the time of an estimate showed another account's balance](bugs/security-34-time-of-a-failed-debit.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](bugs/crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](bugs/crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](bugs/crash-3-large-parameters.md) |
@@ -125,7 +128,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | crash-29 | fixed | [an evicted payment counted as parked for 2 s](bugs/crash-29-eviction-counts-as-parked.md) |
 | crash-30 | fixed | [one connection's large filters kept other merchants from subscribing](bugs/crash-30-large-filters-lock-out-merchants.md) |
 | crash-31 | fixed | [pings, malformed messages and padded reads took no turn](bugs/crash-31-unpaced-input.md) |
-| crash-32 | **open** | [floods of large messages or refused payments stall a node](bugs/crash-32-large-messages-and-refused-payments.md) |
+| crash-32 | fixed | [floods of large messages or refused payments stall a node](bugs/crash-32-large-messages-and-refused-payments.md) |
 | crash-33 | fixed | [a stalled backup kept a full disk full](bugs/crash-33-stalled-backup-keeps-the-disk-full.md) |
 | crash-34 | fixed | [a flood of reads held every parse slot, and longer payments starved](bugs/crash-34-parse-slot-waits-for-read-turns.md) |
 | crash-35 | fixed | [a bad sector ended a node at its start](bugs/crash-35-errors-of-a-bad-sector.md) |
@@ -137,6 +140,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | crash-41 | fixed | [an abandoned envelope that a client had sent again stopped its producer](bugs/crash-41-abandoned-envelope-in-the-buffer.md) |
 | crash-42 | fixed | [subscriptions could use up a light gateway's connections](bugs/crash-42-subscriptions-exhaust-a-light-gateway.md) |
 | crash-43 | fixed | [with an object storage, the local index files had no bound](bugs/crash-43-unbounded-index-files.md) |
+| crash-44 | fixed | [the limit on wasted calls pauses honest senders](bugs/crash-44-honest-resends-paused.md) |
+| crash-45 | **open** | [a flood that reconnects escapes the limit on wasted calls](bugs/crash-45-floods-that-reconnect.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](bugs/promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](bugs/promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](bugs/promise-3-null-transaction.md) |
@@ -178,8 +183,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-39 | fixed | [with one producer down, a slow handover refused reads](bugs/promise-39-handover-during-a-barrier.md) |
 | promise-40 | fixed | [a replaced producer sends the vote of a write in progress](bugs/promise-40-vote-of-a-replaced-producer.md) |
 | promise-41 | fixed | [`latest` went back between gateways after a follower's brief cut](bugs/promise-41-height-goes-back-after-a-follower-seal.md) |
-| promise-42 | **open** | [a producer with slow links keeps its turns](bugs/promise-42-slow-producer-keeps-its-turns.md) |
-| promise-43 | **open** | [a pipelined sender starves after an outage or a burst](bugs/promise-43-pipelined-sender-starves.md) |
+| promise-42 | fixed | [a producer with slow links keeps its turns](bugs/promise-42-slow-producer-keeps-its-turns.md) |
+| promise-43 | fixed | [a pipelined sender starves after an outage or a burst](bugs/promise-43-pipelined-sender-starves.md) |
 | promise-44 | fixed | [the bench blamed the cluster for its own stall](bugs/promise-44-stalled-observer.md) |
 | promise-45 | fixed | [a plan built its void marks on a solo chain that the election ignores](bugs/promise-45-plan-keeps-a-misdated-solo-chain.md) |
 | promise-46 | fixed | [after a takeover, a resend could take the route of the lost leader](bugs/promise-46-resend-through-the-lost-leader.md) |
@@ -187,6 +192,13 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-48 | fixed | [two slow producers of five keep their turns](bugs/promise-48-two-slow-producers-excuse-each-other.md) |
 | promise-49 | fixed | [producers that return from a partition stall the log](bugs/promise-49-returning-producers-stall-the-log.md) |
 | promise-50 | fixed | [a leader of five that no gateway hears keeps the lead behind a faulty relay](bugs/promise-50-no-handover-behind-a-faulty-relay.md) |
+| promise-51 | fixed | [a payment with other transfers at its promised slot counted as honored](bugs/promise-51-same-slot-other-transfers.md) |
+| promise-52 | fixed | [a low block byte limit starved large envelopes](bugs/promise-52-low-block-limit-starves-large-calls.md) |
+| promise-53 | fixed | [a late log got more batches, and stayed late](bugs/promise-53-late-log-gets-more-batches.md) |
+| promise-54 | fixed | [a survivor's view waited for a seal that its sealer never finalized](bugs/promise-54-view-waits-for-a-seal-that-its-sealer-never-finalizes.md) |
+| promise-55 | fixed | [a candidate waited 2 s for a voter whose disk hung](bugs/promise-55-candidate-waits-for-a-hung-voter.md) |
+| promise-56 | fixed | [a starting producer with a slow disk opened a solo epoch in every step](bugs/promise-56-solo-epochs-of-a-slow-disk.md) |
+| promise-57 | fixed | [a flood of new accounts starves the nonces 1 to 15](bugs/promise-57-low-nonces-starve.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](bugs/api-3-fee-while-loading.md) |
@@ -222,6 +234,9 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | api-33 | fixed | [a sender's token gets no reason of a rejection](bugs/api-33-sender-gets-no-reason.md) |
 | api-34 | fixed | [the stale mark begins late](bugs/api-34-stale-mark-begins-late.md) |
 | api-35 | fixed | [a rejected payment could execute with another fee payer](bugs/api-35-rejected-intent-executes.md) |
+| api-36 | fixed | [a phone that resumed briefly never got a checkpoint](bugs/api-36-resumed-phone-gets-no-checkpoint.md) |
+| api-37 | fixed | [a full port closed the connection of a delayed poll](bugs/api-37-waiting-poll-loses-its-connection.md) |
+| api-38 | fixed | ["insufficient funds" for a payment that passed its shed funding](bugs/api-38-shed-funding-payment.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](bugs/client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](bugs/client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](bugs/client-3-till-skips-sale.md) |
@@ -352,7 +367,13 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | ops-38 | fixed | [the way back was allowed past a pending activation](bugs/ops-38-way-back-past-a-pending-activation.md) |
 | ops-39 | fixed | [the placement took a light gateway for one with a ledger](bugs/ops-39-placement-ignores-light-gateways.md) |
 | ops-40 | fixed | [a proxy's 404 counted as a lost object, and a foreign file as corruption](bugs/ops-40-answers-that-are-not-the-storages.md) |
-| ops-41 | **open** | [a corrupt object of an expired block delays a replacement](bugs/ops-41-corrupt-object-delays-a-replacement.md) |
+| ops-41 | fixed | [a corrupt object of an expired block delays a replacement](bugs/ops-41-corrupt-object-delays-a-replacement.md) |
+| ops-42 | fixed | [an upload during a read counted as a lost object](bugs/ops-42-concurrent-upload-counts-as-a-loss.md) |
+| ops-43 | fixed | [an earlier release on a gateway waited for ever after an activation](bugs/ops-43-old-gateway-waits-for-ever.md) |
+| ops-44 | fixed | [the last preconfirming gateway failed its readiness check](bugs/ops-44-last-preconfirming-gateway-fails-readiness.md) |
+| ops-45 | fixed | [with a long block interval, a paced block counted as a stalled archive](bugs/ops-45-paced-block-counts-as-a-stall.md) |
+| ops-46 | fixed | [an upgrade went on after a broker or a gateway was lost](bugs/ops-46-upgrade-misses-lost-nodes.md) |
+| ops-47 | fixed | [a gateway that stayed behind never opened its port](bugs/ops-47-gateway-behind-never-opens-its-port.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](bugs/test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](bugs/test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](bugs/test-3-checks-of-promises-3-and-4.md) |
@@ -367,3 +388,6 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | test-11 | fixed | [a recovery test raced its own setup](bugs/test-11-replacement-races-the-log.md) |
 | test-12 | no bug | [`zanzibar verify` failed once with "the sum of all balances changes"](bugs/test-12-audit-sums-records.md) |
 | test-13 | fixed | [a test expected the hash for a repeat inside its window](bugs/test-13-repeat-inside-its-window.md) |
+| test-14 | fixed | [a test sent its payment before the survivor had stepped down](bugs/test-14-send-before-the-survivor-stepped-down.md) |
+| test-15 | fixed | [a test required a repaired segment to have its earlier bytes](bugs/test-15-repaired-segment-has-more-proofs.md) |
+| test-16 | fixed | [the checker took the bound of promise 5 from the genesis](bugs/test-16-checker-ignores-a-changed-round-trip.md) |

@@ -1,7 +1,7 @@
 # An independent test of hash prefixes, proofs without a barrier, and the HTTP path
 
 A model that had not written these changes read them and tested them. It found no wrong answer, and two faults of availability:
-[api-140](bugs/api-140-waiting-poll-loses-its-connection.md) and [ops-141](bugs/ops-141-last-preconfirming-gateway-fails-readiness.md).
+[api-37](bugs/api-37-waiting-poll-loses-its-connection.md) and [ops-44](bugs/ops-44-last-preconfirming-gateway-fails-readiness.md).
 
 | Suspicion | Test | Result |
 | --- | --- | --- |

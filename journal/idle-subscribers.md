@@ -57,4 +57,4 @@ The resident size is no measure of a subscriber: it ended at 286 to 709 MiB in l
 The likely cause is that the heap's goal jumps when a small live heap grows under a high percentage, and that `heap.Region` maps the goal at once.
 
 Under this load a pause of the gateway of 3 s closed no connection. With the producers paused, the last one was closed after 15.8 s.
-A review found one bug, [api-115](bugs/api-115-resumed-phone-gets-no-checkpoint.md). Herds are in [polls-and-herds.md](polls-and-herds.md).
+A review found one bug, [api-36](bugs/api-36-resumed-phone-gets-no-checkpoint.md). Herds are in [polls-and-herds.md](polls-and-herds.md).

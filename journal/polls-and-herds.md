@@ -19,7 +19,7 @@ Handshakes do the same. A herd's token checks also queued ahead of the first cal
 **A wrong guess** was that one wait, before the handler, would do. A poll does little before its barrier, so the queue admitted all 2,000 during one probe, and they woke together: the p99 stayed at 250 ms, and only the p50 fell, from 136 to 58.
 A poll now waits again before its response is written.
 
-A waiting poll keeps its connection unless the port is crowded: see [api-140](bugs/api-140-waiting-poll-loses-its-connection.md).
+A waiting poll keeps its connection unless the port is crowded: see [api-37](bugs/api-37-waiting-poll-loses-its-connection.md).
 
 A WebSocket handshake waits after the hijack, because in the HTTP handler it would hold a header buffer of 64 KiB. Blaming those buffers for a resident size of 700 MiB was **a second wrong guess**: see [idle-subscribers.md](idle-subscribers.md).
 

@@ -32,7 +32,7 @@ Verifiers get payments only under a heavy load, so they were checked by hand: at
 - The first version sent 200 single payments a second, and missed a real change: a new section that only batches of 8 or more payments have. A run at 3,000/s left a gateway of the base stale for ever.
   The first guess was a stuck download. The test now also sends envelopes in batches of 32, and fails on that pair of commits.
 - That gateway logged nothing, because failed downloads were logged at debug level. A block that does not decode is now an error in the log.
-- [ops-135](bugs/ops-135-old-gateway-waits-for-ever.md).
+- [ops-43](bugs/ops-43-old-gateway-waits-for-ever.md).
 - The status page had each node's release only in a tooltip.
 
 **Not covered.** The next protocol version of the overlay differs only in its number. No release has yet raised the data directory's version at an activation instead of at its start: `RaiseVersion` must then move.
@@ -49,4 +49,4 @@ A model that had written none of this ran real processes on four shared vCPUs, e
 | A chain of 872b478 with a changed fee and key | Its data, proof, backup, bench history and a payroll that was killed after 512 of 3,000 rows opened, and nobody was paid twice. Three nodes missed the activation of version 2, and caught up. |
 
 The builds of the second and third run saved a snapshot every 16,000 payments, a delta every 3,000 and a block file every 8 blocks, so that a short run had all of them.
-Reading the script found [ops-160](bugs/ops-160-upgrade-misses-lost-nodes.md).
+Reading the script found [ops-46](bugs/ops-46-upgrade-misses-lost-nodes.md).

@@ -85,7 +85,7 @@ A model that did not write the deltas or the parallel load of a snapshot read bo
 
 It found one stall that the benchmark cannot show, because its snapshot never ends: the release after a snapshot recycled all 700,000 chunks of the journal in one call of the sealer. That is now bounded.
 
-A faster update of asset balances then made deltas lack changes, which [loss-132](bugs/loss-132-delta-lacks-replayed-balances.md) describes. So each delta now ends with a checksum of the whole state.
+A faster update of asset balances then made deltas lack changes, which [loss-59](bugs/loss-59-delta-lacks-replayed-balances.md) describes. So each delta now ends with a checksum of the whole state.
 
 | Scan of a delta | For each account | One delta of 100 million, and beside a snapshot | Blocks to replay |
 | --- | --- | --- | --- |

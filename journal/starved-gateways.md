@@ -10,7 +10,7 @@
 | Let the producers compare the gateways | It needs a new field in their messages. |
 | **Compare the lag of timers with the other gateways** | Their status reports already carry their readiness, and are fetched only while the own lag is high. |
 
-All but the last were rejected without being built. A gateway fails only while half of all gateways are ready, [preconfirm](bugs/ops-141-last-preconfirming-gateway-fails-readiness.md) and have an eighth of its lag, so at most half can fail, which a property test checks.
+All but the last were rejected without being built. A gateway fails only while half of all gateways are ready, [preconfirm](bugs/ops-44-last-preconfirming-gateway-fails-readiness.md) and have an eighth of its lag, so at most half can fail, which a property test checks.
 Without `status_endpoints`, or if it cannot reach them, a gateway never fails this way.
 
 The sampling period is random, because a fixed one locks on to the period of the quota, and then measures no lag. The median of 33 samples ignores a single pause of any length.

@@ -34,7 +34,7 @@ A candidate that heard the old leader again during those writes withdrew, althou
 | With overlapping reads of any slow log | 1,088, 190, 1,299 |
 | With those only between distant sites | 199, 243, 185, 658, 361, 175 |
 
-In the runs that were read, the long pauses followed a heal or a resume, not a loss. In one, the log's round trip rose to 145 ms for all producers, and their breakers opened. The cause is in [promise-150](bugs/promise-150-late-log-gets-more-batches.md).
+In the runs that were read, the long pauses followed a heal or a resume, not a loss. In one, the log's round trip rose to 145 ms for all producers, and their breakers opened. The cause is in [promise-53](bugs/promise-53-late-log-gets-more-batches.md).
 
 ## Stalls of a live quorum
 

@@ -9,7 +9,7 @@
 **Options.** One key for all such journals would stop the second journal of a payer for good. A search before every envelope still lets two concurrent copies pass, and fails once the blocks are pruned.
 
 **Fix.** The transfers that close such a journal have its nonce key as their memo. A copy that finds the key of another of its hashes fails with `ErrJournalOutdated`. Closing takes the account's next nonce, so concurrent copies see each other.
-That left one case, which a second tester reproduced as a double payment (client-102): the first copy has replaced every payout of the second, and takes its key from a payout that the second lacks.
+That left one case, which a second tester reproduced as a double payment: the first copy has replaced every payout of the second, and takes its key from a payout that the second lacks.
 No transaction of the second copy has then executed, so such a journal now stops at any closing memo of another key. That also stops an unrelated journal without a tag that has paid nothing, which is safe.
 
 **Test.** `TestCopiesWithoutATagNeverPayOnTwoNonceKeys` and `TestCopiesWithoutATagOrACommonSeedNeverPayOnTwoNonceKeys`, which both paid twice first.

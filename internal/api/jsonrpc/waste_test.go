@@ -83,7 +83,7 @@ func TestOnlyMostlyWastedConnectionsAreRateLimited(t *testing.T) {
 func TestKnownIssueFloodThatReconnectsIsNotRateLimited(t *testing.T) {
 	const callCount = 3 * wasteBurstCount
 	elapsed := measureConnections(t, callCount/freeWasteCount, freeWasteCount, "invalid")
-	knownbug.ExpectFailure(t, "crash-158", func() error {
+	knownbug.ExpectFailure(t, "crash-45", func() error {
 		if elapsed == 0 {
 			return fmt.Errorf("%d invalid calls caused no pause", callCount)
 		}

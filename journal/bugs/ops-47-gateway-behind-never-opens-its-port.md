@@ -1,4 +1,4 @@
-# ops-161: a gateway that stayed behind never opened its port
+# ops-47: a gateway that stayed behind never opened its port
 
 **Found by** a model that ran the reproduction of an earlier bug again, whose `devnet fault start` timed out.
 

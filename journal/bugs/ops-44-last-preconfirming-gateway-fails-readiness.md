@@ -1,4 +1,4 @@
-# ops-141: the last preconfirming gateway failed its readiness check
+# ops-44: the last preconfirming gateway failed its readiness check
 
 **Found by** a review of the starvation check by a model that had not written it. No release had the bug.
 

@@ -1,4 +1,4 @@
-# ops-133: an upload during a read counted as a lost object
+# ops-42: an upload during a read counted as a lost object
 
 **Found by** one failure of `TestExpiredHistoryIsServedFromTheStorage` on a busy machine, with a count of 1 corrupt object. It was never released.
 

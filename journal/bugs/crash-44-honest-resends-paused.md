@@ -1,4 +1,4 @@
-# crash-157: the limit on wasted calls pauses honest senders
+# crash-44: the limit on wasted calls pauses honest senders
 
 **Fixed.** A model found it by reading the fix of [crash-32](crash-32-large-messages-and-refused-payments.md).
 
@@ -9,4 +9,4 @@ The pause is a position in one queue, behind up to 1,024 calls of each flooding 
 
 **Tests.** `TestOnlyMostlyWastedConnectionsAreRateLimited` paused a sender with 80% useful calls for 1.6 s without the credit. `TestOnlyTheFirstRepeatOfARecentPaymentIsAResend` is new.
 
-**What it leaves.** A flood may replay each recent payment once at each node, and more often if the chain has far over 262,144 in 10 s. A flood that reconnects is [not limited](crash-158-floods-that-reconnect.md).
+**What it leaves.** A flood may replay each recent payment once at each node, and more often if the chain has far over 262,144 in 10 s. A flood that reconnects is [not limited](crash-45-floods-that-reconnect.md).

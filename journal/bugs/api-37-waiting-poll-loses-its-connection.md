@@ -1,4 +1,4 @@
-# api-140: a full port closed the connection of a delayed poll
+# api-37: a full port closed the connection of a delayed poll
 
 **Found by** a review of the priority of polls by a model that had not written it. No release had the bug.
 

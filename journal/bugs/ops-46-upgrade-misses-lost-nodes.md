@@ -1,4 +1,4 @@
-# ops-160: an upgrade went on after a broker or a gateway was lost
+# ops-46: an upgrade went on after a broker or a gateway was lost
 
 **Found by** a model reading `deploy/functions.sh`.
 

@@ -1,4 +1,4 @@
-# promise-154: a starting producer with a slow disk opened a solo epoch in every step
+# promise-56: a starting producer with a slow disk opened a solo epoch in every step
 
 **Found by** seed 4,079,150,135: more than 12 epochs in 50 ms. No promise broke before that check ended the run.
 

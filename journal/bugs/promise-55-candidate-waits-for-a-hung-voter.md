@@ -1,4 +1,4 @@
-# promise-152: a candidate waited 2 s for a voter whose disk hung
+# promise-55: a candidate waited 2 s for a voter whose disk hung
 
 **Found by** a sweep of the simulator that pauses the leader for 130 to 300 ms, and hangs a disk or crashes a producer during the election. Of 150 runs, four with a hung disk paused preconfirmations for 0.7 to 2.2 s. No promise broke.
 

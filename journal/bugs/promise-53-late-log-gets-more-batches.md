@@ -1,4 +1,4 @@
-# promise-150: a late log got more batches, and stayed late
+# promise-53: a late log got more batches, and stayed late
 
 **Found by** `five-two-lost` on saturated cores, which paused preconfirmations for up to 1.3 s after a heal, against its limit of 500 ms.
 

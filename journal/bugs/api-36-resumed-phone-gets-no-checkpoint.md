@@ -1,4 +1,4 @@
-# api-115: a phone that resumed briefly never got a checkpoint
+# api-36: a phone that resumed briefly never got a checkpoint
 
 **Found by** a review of the idle subscribers by a model that had not written them.
 

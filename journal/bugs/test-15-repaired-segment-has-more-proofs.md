@@ -1,4 +1,4 @@
-# test-130: a test required a repaired segment to have its earlier bytes
+# test-15: a test required a repaired segment to have its earlier bytes
 
 **Found by** a run of the CI: `TestRollingRestart` waited a minute for the repair of a flipped byte. The second run on three cores failed alike, and its files were kept.
 

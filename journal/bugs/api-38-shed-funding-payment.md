@@ -1,4 +1,4 @@
-# api-156: "insufficient funds" for a payment that passed its shed funding
+# api-38: "insufficient funds" for a payment that passed its shed funding
 
 **Fixed.** A model found it when it compared the tests of the [shedder](../shedding-by-nonce.md) with those of the sender queues: `TestLackOfFundsIsNoVerdictOnAReorderedPayment` had no successor.
 

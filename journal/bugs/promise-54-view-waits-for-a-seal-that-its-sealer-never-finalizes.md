@@ -1,4 +1,4 @@
-# promise-151: a survivor's view waited for a seal that its sealer never finalized
+# promise-54: a survivor's view waited for a seal that its sealer never finalized
 
 **Found by** seed 1,110,000,440,002 at 19feea9d: no view had a new block for 1.504 s. It resembled a documented limit, but the view would have stood still until a peer returned. Light gateways played no part in the cause.
 

@@ -1,4 +1,4 @@
-# promise-155: a flood of new accounts starves the nonces 1 to 15
+# promise-57: a flood of new accounts starves the nonces 1 to 15
 
 **Fixed.** A model found it by reading the [shedder](../shedding-by-nonce.md).
 

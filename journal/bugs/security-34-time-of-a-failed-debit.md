@@ -1,4 +1,4 @@
-# security-145: the time of an estimate showed another account's balance
+# security-34: the time of an estimate showed another account's balance
 
 **Found by** a model that reviewed the fix of [security-30](security-30-refusal-shows-a-balance.md). It was never released.
 

@@ -1,4 +1,4 @@
-# test-116: a test sent its payment before the survivor had stepped down
+# test-14: a test sent its payment before the survivor had stepped down
 
 **Found by** a run on busy cores. `TestBalancers/one_producer_left` got `outcome unknown, send the same bytes again`, without the expected mention of `/provisional`.
 

@@ -1,4 +1,4 @@
-# crash-158: a flood that reconnects escapes the limit on wasted calls
+# crash-45: a flood that reconnects escapes the limit on wasted calls
 
 **Open.** It is what the fix of [crash-32](crash-32-large-messages-and-refused-payments.md) leaves. Its effect on other clients' latency was not measured.
 

@@ -1,4 +1,4 @@
-# ops-146: with a long block interval, a paced block counted as a stalled archive
+# ops-45: with a long block interval, a paced block counted as a stalled archive
 
 **Found by** a model that read the pacing of large blocks. It was never released.
 

@@ -1,4 +1,4 @@
-# promise-100: a payment with other transfers at its promised slot counted as honored
+# promise-51: a payment with other transfers at its promised slot counted as honored
 
 **Found by** reading, then reproduced. **Fixed.** It was never released.
 

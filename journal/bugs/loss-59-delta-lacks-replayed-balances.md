@@ -1,4 +1,4 @@
-# loss-132: a delta lacked the asset balances that a replay had changed
+# loss-59: a delta lacked the asset balances that a replay had changed
 
 **Found by** `TestDeltasOfEveryNodeRebuildTheFinalState`, in 296 of 300 seeds, minutes after the change. It was never released.
 

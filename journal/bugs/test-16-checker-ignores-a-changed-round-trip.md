@@ -1,4 +1,4 @@
-# test-153: the checker took the bound of promise 5 from the genesis
+# test-16: the checker took the bound of promise 5 from the genesis
 
 **Found by** a review of `max_round_trip` by a model that had not written it.
 

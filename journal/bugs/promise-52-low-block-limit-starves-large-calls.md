@@ -1,4 +1,4 @@
-# promise-101: a low block byte limit starved large envelopes
+# promise-52: a low block byte limit starved large envelopes
 
 **Found by** reading, then reproduced. **Fixed.**
 

@@ -1,4 +1,4 @@
-# security-131: a height that was linked once vouched for any final block of that height
+# security-33: a height that was linked once vouched for any final block of that height
 
 **Found by** a model attacking the fix of [loss-54](loss-54-objects-of-a-replaced-chain.md). It was never released.
 

@@ -1,4 +1,4 @@
-# ops-135: an earlier release on a gateway waited for ever after an activation
+# ops-43: an earlier release on a gateway waited for ever after an activation
 
 **Found by** `TestRollingUpgradeFromTheBase`, in one run of three: it depends on whether the producers' snapshot is already of the new version.
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"golang.org/x/time/rate"
 )
 
 // MergeLane runs one merge at a time, once a lookup reads more pages than the lane allows. A later lane allows more,
@@ -115,17 +113,17 @@ func (c Compactor) Compact(ctx context.Context, lane MergeLane, floor uint64) (i
 	if plan.inputs == nil {
 		return false, nil
 	}
-	return index.mergeFiles(ctx, plan.inputs, index.load.selectMergeLimiter(lane))
+	return index.mergeFiles(ctx, plan.inputs)
 }
 
 // mergeFiles gives up a merge that meets a full disk, which frees its space.
-func (x *Index) mergeFiles(ctx context.Context, inputs []*run, limiter *rate.Limiter) (isMoreDue bool, _ error) {
+func (x *Index) mergeFiles(ctx context.Context, inputs []*run) (isMoreDue bool, _ error) {
 	release, isClaimed := x.claimRuns(inputs)
 	if !isClaimed {
 		return true, nil
 	}
 	defer release()
-	err := x.replaceRuns(ctx, inputs, limiter)
+	err := x.replaceRuns(ctx, inputs, x.load.mergeLimiter)
 	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
 		return true, x.dropCorruptRun(corrupt)
 	}

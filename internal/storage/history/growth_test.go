@@ -48,7 +48,7 @@ func (m *growthModel) countPages() int {
 // runLane finishes the merges of lane that end by now, and starts the next.
 func (m *growthModel) runLane(lane MergeLane, now float64, floor uint64) {
 	// The lanes share one limiter, and more than two are rarely busy.
-	bytesPerSecond := float64(m.load.selectMergeLimiter(lane).Limit()) / 2
+	bytesPerSecond := float64(m.load.mergeLimiter.Limit()) / 2
 	for startSecond := now; ; {
 		if merge, isRunning := m.merges[lane]; isRunning {
 			if merge.endSecond > now {
@@ -248,11 +248,7 @@ func TestPaceFollowsTheLoad(t *testing.T) {
 	require.GreaterOrEqual(t, float64(load.flushLimiter.Limit()), float64(flushRateFactor*indexBytes))
 	require.GreaterOrEqual(t, float64(load.mergeLimiter.Limit()), float64(mergeRateFactor*indexBytes))
 	require.Greater(t, load.getScrubBytesPerSecond(), blockBytes+indexBytes)
-	firstLane := load.selectMergeLimiter(MergeLanes[0])
-	require.Less(t, firstLane.Limit(), load.selectMergeLimiter(MergeLanes[1]).Limit())
-	require.GreaterOrEqual(t, float64(firstLane.Limit()), float64(peakMergeRateFactor*indexBytes))
 	recordBlocks(1000, itemBytes)
-	require.EqualValues(t, minWriteBytesPerSecond, firstLane.Limit(), "a merge that began at the peak")
 	require.EqualValues(t, minWriteBytesPerSecond, load.mergeLimiter.Limit())
 	require.Equal(t, minScrubBytesPerSecond, load.getScrubBytesPerSecond())
 }

@@ -187,7 +187,7 @@ func TestMergeOfLargeFilesKeepsEveryItem(t *testing.T) {
 		index.addRun(uint64(number+1), items)
 		require.NoError(t, index.FlushAll(t.Context()))
 	}
-	_, err := index.mergeFiles(t.Context(), index.listRuns(), index.load.mergeLimiter)
+	_, err := index.mergeFiles(t.Context(), index.listRuns())
 	require.NoError(t, err)
 	require.Len(t, index.listRuns(), 1)
 	slices.SortFunc(expected, compareItems)

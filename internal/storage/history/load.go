@@ -22,8 +22,6 @@ const (
 	// The rates of flushes and of merges are these multiples of the rate of new index items.
 	flushRateFactor = 4
 	mergeRateFactor = 12
-	// peakMergeRateFactor replaces mergeRateFactor for the first lane at a peak. A faster merge would delay payments.
-	peakMergeRateFactor = 3
 	// copyRateFactor is the same for the rate of all new bytes, so that a backfill catches up with the chain.
 	copyRateFactor = 2
 	// scrubRateFactor lets a scrub catch up with the writer.
@@ -32,14 +30,12 @@ const (
 	// or about 4,000 payments, allow a lookup one more page.
 	indexRatePerExtraPage = 256 << 10
 	maxExtraPageCount     = 48
-	// peakIndexRate is about 200,000 payments a second.
-	peakIndexRate = maxExtraPageCount * indexRatePerExtraPage
 )
 
 // Load paces background work by the rate at which blocks arrive. It is safe for concurrent use.
 type Load struct {
-	flushLimiter, mergeLimiter, peakMergeLimiter, copyLimiter *rate.Limiter
-	mu                                                        struct {
+	flushLimiter, mergeLimiter, copyLimiter *rate.Limiter
+	mu                                      struct {
 		sync.Mutex
 		// The rates are in bytes per second, as of recordedAt.
 		indexRate, totalRate float64
@@ -50,9 +46,7 @@ type Load struct {
 // NewLoad returns the Load of an idle chain.
 func NewLoad() *Load {
 	newLimiter := func() *rate.Limiter { return rate.NewLimiter(minWriteBytesPerSecond, diskio.BulkChunkBytes) }
-	return &Load{
-		flushLimiter: newLimiter(), mergeLimiter: newLimiter(), peakMergeLimiter: newLimiter(), copyLimiter: newLimiter(),
-	}
+	return &Load{flushLimiter: newLimiter(), mergeLimiter: newLimiter(), copyLimiter: newLimiter()}
 }
 
 // RecordBlock counts a new block of the chain. A copied one does not count, or a backfill would raise its own pace.
@@ -75,20 +69,6 @@ func (l *Load) recordBlock(now time.Time, blockBytes, indexBytes int) {
 	l.flushLimiter.SetLimit(rate.Limit(max(minWriteBytesPerSecond, flushRateFactor*l.mu.indexRate)))
 	l.mergeLimiter.SetLimit(rate.Limit(max(minWriteBytesPerSecond, mergeRateFactor*l.mu.indexRate)))
 	l.copyLimiter.SetLimit(rate.Limit(max(minWriteBytesPerSecond, copyRateFactor*l.mu.totalRate)))
-	peakLimit := l.mergeLimiter.Limit()
-	if l.mu.indexRate >= peakIndexRate {
-		peakLimit = rate.Limit(peakMergeRateFactor * l.mu.indexRate)
-	}
-	l.peakMergeLimiter.SetLimit(peakLimit)
-}
-
-// selectMergeLimiter returns the limiter of a merge that starts now. The later lanes keep their full rate, so they
-// bound the number of files if the first falls behind.
-func (l *Load) selectMergeLimiter(lane MergeLane) *rate.Limiter {
-	if lane == MergeLanes[0] && l.countExtraPages() == maxExtraPageCount {
-		return l.peakMergeLimiter
-	}
-	return l.mergeLimiter
 }
 
 func (l *Load) countExtraPages() int {

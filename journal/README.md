@@ -91,6 +91,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [speed](speed.md): The first optimizations.
 - [where-the-time-goes](where-the-time-goes.md): The phases of a payment at full size.
 - [separate-machines](separate-machines.md): Throughput on separate machines.
+- [episodes-at-the-peak](episodes-at-the-peak.md): Why a minute at 300,000 payments/s misses 100 ms.
+- [gateway-changes-tested](gateway-changes-tested.md): An independent test of the cheaper gateways.
 - [speed-after-the-redesign](speed-after-the-redesign.md): The redesigned hot path against 872b478.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after d2651fa cost in speed.
 - [cost-of-the-seams](cost-of-the-seams.md): What the new messages, formats and executor cost.

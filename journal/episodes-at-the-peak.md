@@ -12,7 +12,7 @@ All runs are on 32 EPYC vCPUs with AVX2, 2 million wallets and no ramp. The host
 | bdc5a83d | 270,000/s, uniform, 12 s | 38, 39, 38 | 0, 0, 0 | |
 
 The manual's rows for 100,000/s, five producers and assets are of 04a294d7, and that for 3,000/s is of f58cdb13.
-With 200 to 650 core-seconds of steal time, 280,000 to 340,000/s collapsed in all eight runs, and did not recover while the load lasted. In one, almost nothing was confirmed for 15 s.
+With 200 to 650 core-seconds of steal time, 280,000 to 340,000/s collapsed in all seven runs, and did not recover while the load lasted. In one, almost nothing was confirmed for 15 s.
 
 ## What coincides with an episode
 
@@ -36,7 +36,7 @@ A script recorded each second's p99, idle and system time, the disk's bytes, que
 The episodes moved from the merge's start to its end. The guess that its CPU time and bandwidth were the cause was therefore incomplete.
 
 **Mapping the heaps at the start:** 1 GiB for each producer and 512 MiB for each gateway. On a new machine at 280,000/s the first four seconds had a p99 of 158, 153, 64 and 64 ms. The heaps then outgrew that memory,
-the system time rose to 10 cores, and the p99 to 761 ms. Three other runs were lost to steal time. Mapping all of it would give an idle devnet 15 GB, so nothing was kept.
+the system time rose to 10 cores, and the p99 to 761 ms. Four other runs were lost to steal time, and one on used memory showed no gain. Mapping all of it would give an idle devnet 15 GB, so nothing was kept.
 
 ## Left to try
 

@@ -7,6 +7,12 @@ import (
 
 // newSlowLinks returns a cluster in which the links of one producer have had that delay for maxSlowLeadDuration.
 func newSlowLinks(t *testing.T, producerCount int, isLeader bool, delay time.Duration) (s scenario, slow *node) {
+	s, slow = newScenarioWithSlowProducer(t, producerCount, isLeader)
+	s.delayLinks(slow, delay)
+	return s, slow
+}
+
+func newScenarioWithSlowProducer(t *testing.T, producerCount int, isLeader bool) (s scenario, slow *node) {
 	s = newScenario(t, 1, func(parameters *settings) {
 		parameters.producerCount = producerCount
 		parameters.turnLength = 2
@@ -16,11 +22,12 @@ func newSlowLinks(t *testing.T, producerCount int, isLeader bool, delay time.Dur
 	if !isLeader {
 		slow = s.nodes[(slow.index+1)%producerCount]
 	}
-	// A payment at a gateway would otherwise wait for a predecessor that its wallet has sent to that producer.
-	s.clients.avoided = slow.toSet()
+	return s, slow
+}
+
+func (s scenario) delayLinks(slow *node, delay time.Duration) {
 	s.addLinkFault("delay", linkFault{from: s.producers | s.gateways, to: slow.toSet(), isTwoWay: true, delay: delay})
 	s.advance(maxSlowLeadDuration)
-	return s, slow
 }
 
 func TestProducerWithSlowLinksLosesItsTurnsWithinASecond(t *testing.T) {
@@ -29,6 +36,14 @@ func TestProducerWithSlowLinksLosesItsTurnsWithinASecond(t *testing.T) {
 		for _, delay := range listMilliseconds(80, 120, 150) {
 			for _, isLeader := range []bool{true, false} {
 				s, slow := newSlowLinks(t, producerCount, isLeader, delay)
+				s.requireTurns(s.producers &^ slow.toSet())
+				s.requireNoViolation()
+
+				// A payment at a gateway may wait for a predecessor that its wallet has sent to the slow producer.
+				// So the latency is that of a second run, whose wallets avoid it.
+				s, slow = newScenarioWithSlowProducer(t, producerCount, isLeader)
+				s.clients.avoided = slow.toSet()
+				s.delayLinks(slow, delay)
 				since := s.now
 				s.requireTurns(s.producers &^ slow.toSet())
 				s.requireNoViolation()

@@ -194,11 +194,11 @@ upgrade_nodes() {
 		check_configuration "$name" || return
 		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }
 	done
+	./zanzibar check-upgrade --dir cluster "$@" || { echo "no node was changed" >&2; return 1; }
 	if [[ $# == 1 ]]; then
 		restart_all_staged_nodes
 		return
 	fi
-	./zanzibar check-upgrade --dir cluster || { echo "no node was changed" >&2; return 1; }
 	for role in verifier gateway broker producer; do
 		for name in $(list_nodes "$role"); do
 			if wait_until_ready "$name" 10 >/dev/null; then ready+=("$name"); else unready+=("$name"); fi

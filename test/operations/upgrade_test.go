@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/big"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,6 +22,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -209,4 +213,34 @@ func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
 	c.runCommand("verify", "--dir", "cluster", "--url", c.getRPCURL("gateway-0"))
 	// Only nodes of the new version connect to this one.
 	c.restartNode("producer-0")
+}
+
+// A mock of gateway-0's metrics port stands for a later release that has activated the next protocol version.
+func TestFullStopUpgradeRefusesAProgramWithoutTheProtocolVersion(t *testing.T) {
+	c := createCluster(t)
+	listener, err := net.Listen("tcp", strings.TrimPrefix(c.getMonitoringURL("gateway-0"), "http://"))
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			assert.NoError(t, json.NewEncoder(writer).Encode(monitoring.Report{
+				Name: "gateway-0", Gateway: &monitoring.GatewayReport{ProtocolVersion: chain.MaxProtocolVersion + 1},
+			}))
+		}),
+	}}
+	server.Start()
+	defer server.Close()
+	c.setWorkstationProgram(c.executable)
+	c.writeFile("nodes.txt", "gateway-0 host\n")
+	const script = `stage_program() { :; }; restart_all_staged_nodes() { echo restarted; }; upgrade_nodes --full-stop`
+
+	output, err := runDeployScript(t, c.directory, script)
+	require.Error(t, err, output)
+	require.Contains(t, output, "does not support the chain's protocol version: gateway-0")
+	require.NotContains(t, output, "restarted")
+
+	// After a failed upgrade no node may run, which must not prevent the way back.
+	server.Close()
+	output, err = runDeployScript(t, c.directory, script)
+	require.NoError(t, err, output)
+	require.Regexp(t, `^warning: no producer or gateway answers.*\nrestarted\n$`, output)
 }

@@ -13,8 +13,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/endpoints"
 )
 
-// checkUpgrade returns the verdict on one gateway and five producers, of which the first downCount do not answer.
+// checkUpgrade returns the verdict on a rolling upgrade of the cluster of collectCluster.
 func checkUpgrade(t *testing.T, downCount int, edit func(*monitoring.Report)) error {
+	return clusterstatus.CheckRollingUpgrade(collectCluster(t, downCount, edit))
+}
+
+// collectCluster returns the status of five producers and one gateway, of which the first downCount do not answer.
+func collectCluster(t *testing.T, downCount int, edit func(*monitoring.Report)) (*chain.Genesis, clusterstatus.Status) {
 	genesis := chain.NewDefaultGenesis()
 	genesis.ProducerKeys = make([]chain.PublicKey, membership.LargeSize)
 	genesis.BrokerKeys = make([]chain.PublicKey, 1)
@@ -35,7 +40,7 @@ func checkUpgrade(t *testing.T, downCount int, edit func(*monitoring.Report)) er
 		edit(&report)
 		nodes = append(nodes, newReportingNode(t, report))
 	}
-	return clusterstatus.CheckRollingUpgrade(genesis, clusterstatus.Collect(t.Context(), genesis, nodes))
+	return genesis, clusterstatus.Collect(t.Context(), genesis, nodes)
 }
 
 func TestRollingUpgradeNeedsCommonVersionsOnEveryNode(t *testing.T) {
@@ -96,4 +101,32 @@ func TestRollingUpgradeNeedsOnlyAQuorumOfReadyProducers(t *testing.T) {
 func TestRollingUpgradeDoesNotTakeAConnectedNodeForDown(t *testing.T) {
 	err := checkUpgrade(t, 1, func(report *monitoring.Report) { report.ConnectedNodes = []string{"producer-0"} })
 	assert.ErrorIs(t, err, clusterstatus.ErrNoReport)
+}
+
+func TestFullStopUpgradeNeedsOnlyTheProtocolVersion(t *testing.T) {
+	for name, test := range map[string]struct {
+		downCount int
+		edit      func(*monitoring.Report)
+		expected  error
+	}{
+		"a release without versions": {0, func(r *monitoring.Report) {
+			r.LinkVersions = monitoring.LinkVersions{}
+			r.Gateway = &monitoring.GatewayReport{}
+		}, nil},
+		"no quorum":          {4, func(*monitoring.Report) {}, nil},
+		"every node is down": {6, func(*monitoring.Report) {}, nil},
+		"an activated later protocol": {
+			0, func(r *monitoring.Report) { r.Gateway.ProtocolVersion++ }, clusterstatus.ErrUnsupportedProtocol,
+		},
+		"a pending activation on the only running node": {
+			5, func(r *monitoring.Report) { r.Gateway.RequiredProtocolVersion++ }, clusterstatus.ErrUnsupportedProtocol,
+		},
+		"a connected node without a report": {
+			1, func(r *monitoring.Report) { r.ConnectedNodes = []string{"producer-0"} }, clusterstatus.ErrNoReport,
+		},
+	} {
+		_, cluster := collectCluster(t, test.downCount, test.edit)
+		assert.ErrorIs(t, clusterstatus.CheckFullStopUpgrade(cluster), test.expected, name)
+		assert.Equal(t, test.downCount < len(cluster.Nodes), cluster.HasChainReport(), name)
+	}
 }

@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 		Use:   "zanzibar",
 		Short: "A payments chain with durable preconfirmations",
 		Long: "Zanzibar is a payments chain: 3 or 5 producers seal one block per second, and wallets get a\n" +
-			"preconfirmation as soon as a payment is stored by a majority of the brokers.",
+			"preconfirmation as soon as a majority of the producers and of the brokers store a payment.",
 		Example:       "  zanzibar devnet up    # start a local cluster with funded wallets",
 		Version:       shell.GetVersion() + "\nsender recovery: " + ecrecover.GetImplementationName(),
 		SilenceErrors: true,

@@ -6,6 +6,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
 const (
@@ -31,6 +32,9 @@ type Request struct {
 	// lacksFunds and isUnknownSender describe the request while it is in the parking table.
 	lacksFunds, isUnknownSender bool
 	isParked                    bool
+	// hints is the result of the ledger's Prefetch, if isPrefetched is set.
+	isPrefetched bool
+	hints        ledger.AccountHints
 }
 
 // GetDeadline returns the latest time at which the request stops waiting for an earlier nonce or for funds.
@@ -82,7 +86,13 @@ func (q *requestQueue) peek() *Request {
 
 func (q *requestQueue) pop() *Request {
 	request := q.requests[0]
-	q.requests[0], q.requests = nil, q.requests[1:]
+	q.requests[0] = nil
+	if len(q.requests) == 1 {
+		// A queue that holds one request at a time then allocates nothing.
+		q.requests = q.requests[:0]
+	} else {
+		q.requests = q.requests[1:]
+	}
 	q.byteCount -= request.getMemoryBytes()
 	return request
 }

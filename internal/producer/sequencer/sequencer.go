@@ -268,8 +268,8 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	s.block.byteCount += expiryBytes
 	batchBytes += expiryBytes + min(len(s.payments), 1)*chain.RunBytes + len(s.payments)*chain.HashPrefixBytes
 	firstRefusal := len(s.refused)
-	for takenCount := range MaxBatchRequestCount {
-		if takenCount%ledger.PrefetchPaymentCount == 0 {
+	for range MaxBatchRequestCount {
+		if next := s.inbox.small.peek(); next != nil && !next.isPrefetched {
 			s.prefetchAccounts()
 		}
 		if callCount >= maxBatchCallCount {
@@ -300,19 +300,23 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	return len(s.payments)
 }
 
-// prefetchAccounts overlaps the cache misses of the next small requests.
+// prefetchAccounts overlaps the cache misses of the next small requests. A request keeps its hints while it is parked.
 func (s *Sequencer) prefetchAccounts() {
 	payments, queued := make([]*chain.Payment, 0, ledger.PrefetchPaymentCount), s.inbox.small.requests
 	for _, request := range queued[:min(len(queued), cap(payments))] {
 		payments = append(payments, request.Payment)
 	}
-	s.chain.Ledger().Prefetch(payments)
+	hints := s.chain.Ledger().Prefetch(payments)
+	for index, request := range queued[:len(payments)] {
+		request.hints = hints[index]
+		request.isPrefetched = true
+	}
 }
 
 // execute applies, parks or refuses request, and reports whether it was applied.
 func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	payment := request.Payment
-	err := s.chain.Ledger().Execute(payment)
+	err := s.chain.Ledger().ExecuteWithHints(payment, request.hints)
 	if err == nil {
 		s.inbox.charge(now, request)
 		if len(s.parking.bySender) > 0 {

@@ -94,10 +94,10 @@ func benchmarkSteps(b *testing.B, c *testChain, kind string, groups [][]*chain.P
 	execute := func(index int) {
 		before := c.ledger.Checkpoint()
 		for chunk := range slices.Chunk(groups[index], ledger.PrefetchPaymentCount) {
-			c.ledger.Prefetch(chunk)
-			for _, payment := range chunk {
+			hints := c.ledger.Prefetch(chunk)
+			for offset, payment := range chunk {
 				payment.Effects = nil
-				if err := c.ledger.Execute(payment); err != nil {
+				if err := c.ledger.ExecuteWithHints(payment, hints[offset]); err != nil {
 					b.Fatal(err)
 				}
 			}

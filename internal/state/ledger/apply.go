@@ -27,7 +27,9 @@ func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
 }
 
 // processEntry is ApplyEntry with processPayment as the step for each payment.
-func (l *Ledger) processEntry(entry *chain.Entry, processPayment func(*chain.Payment) error) (Version, error) {
+func (l *Ledger) processEntry(
+	entry *chain.Entry, processPayment func(*chain.Payment, AccountHints) error,
+) (Version, error) {
 	defer runtime.KeepAlive(l)
 	if err := entry.DecodeBody(); err != nil {
 		return 0, err
@@ -42,15 +44,16 @@ func (l *Ledger) processEntry(entry *chain.Entry, processPayment func(*chain.Pay
 	if l.omitsAccounts {
 		payments = nil
 	}
+	var hints [PrefetchPaymentCount]AccountHints
 	for index := range payments {
 		if index%PrefetchPaymentCount == 0 {
 			next := make([]*chain.Payment, 0, PrefetchPaymentCount)
 			for offset := range min(cap(next), len(payments)-index) {
 				next = append(next, &payments[index+offset])
 			}
-			l.Prefetch(next)
+			hints = l.Prefetch(next)
 		}
-		if err := processPayment(&payments[index]); err != nil {
+		if err := processPayment(&payments[index], hints[index%PrefetchPaymentCount]); err != nil {
 			l.Revert(start)
 			l.checkpoint = previousCheckpoint
 			return 0, fmt.Errorf("payment %d of block %d: %w", int(entry.FirstIndex)+index, entry.Block, err)
@@ -74,7 +77,7 @@ type accountUpdate struct {
 // applyEffects changes the state for one payment, for the leader, a replica, a replay and an audit alike. It checks
 // only what shows that this ledger has diverged: the nonce, and that no balance becomes negative. After an error the
 // caller must revert or close the ledger.
-func (l *Ledger) applyEffects(applied *effects.Effects, hints accountHints) error {
+func (l *Ledger) applyEffects(applied *effects.Effects, hints AccountHints) error {
 	// Most changes are the sender's, so its account is stored once, at the end.
 	sender := accountUpdate{address: &applied.Sender}
 	l.loadAccount(&sender, hints.sender)

@@ -26,7 +26,7 @@ func (l *Ledger) applyBatch(batch *chain.Entry) (Version, error) {
 	records := batch.Records()
 	effectRows := records.ListEffectRows()
 	bareFee := l.block.ComputeFee(params.TxGas)
-	var hints [PrefetchPaymentCount]accountHints
+	var hints [PrefetchPaymentCount]AccountHints
 	for first := 0; first < records.Len(); first += len(hints) {
 		count := min(len(hints), records.Len()-first)
 		l.prefetchRows(records, first, hints[:count])
@@ -54,7 +54,7 @@ func (l *Ledger) applyBatch(batch *chain.Entry) (Version, error) {
 }
 
 // prefetchRows is Prefetch for the rows from first on, and sets one of hints for each.
-func (l *Ledger) prefetchRows(records *chain.RecordTable, first int, hints []accountHints) {
+func (l *Ledger) prefetchRows(records *chain.RecordTable, first int, hints []AccountHints) {
 	if l.accounts.count < recordsPerPage {
 		return
 	}

@@ -15,7 +15,7 @@ type plainTransfer struct {
 }
 
 // tryApplyBareTransfer is tryApplyTransfer for a row of a batch. fee is that of a bare transfer.
-func (l *Ledger) tryApplyBareTransfer(records *chain.RecordTable, row int, hints accountHints, fee *uint256.Int) bool {
+func (l *Ledger) tryApplyBareTransfer(records *chain.RecordTable, row int, hints AccountHints, fee *uint256.Int) bool {
 	var value uint256.Int
 	nonce, isBare := records.GetBareTransfer(row, &value)
 	sender, receiver := records.GetParties(row)
@@ -24,7 +24,7 @@ func (l *Ledger) tryApplyBareTransfer(records *chain.RecordTable, row int, hints
 
 // tryApplyTransfer is applyEffects for the most common payment, without building its effects: a valid transfer between
 // two existing accounts, neither of which collects the fees. For any other it changes nothing and returns false.
-func (l *Ledger) tryApplyTransfer(transfer *plainTransfer, hints accountHints) bool {
+func (l *Ledger) tryApplyTransfer(transfer *plainTransfer, hints AccountHints) bool {
 	nonce, value, fee := transfer.nonce, transfer.value, transfer.fee
 	feeIndex := l.fees.accountIndex
 	isCommon := !value.IsZero() && max(hints.sender, hints.receiver) < l.accounts.count &&

@@ -196,10 +196,12 @@ func (f *fastPathTest) drawPayment(hasCalls bool) *chain.Payment {
 
 // executeGroup returns those of at most PrefetchPaymentCount payments that the leader and the model accept.
 func (f *fastPathTest) executeGroup(payments ...*chain.Payment) []*chain.Payment {
-	f.leader.Prefetch(payments)
+	prefetched := f.leader.Prefetch(payments)
+	hints := prefetched[:]
 	return slices.DeleteFunc(payments, func(payment *chain.Payment) bool {
 		expected, expectedError := f.model.executePayment(f.leader.block, *payment)
-		require.Equal(f.t, fmt.Sprint(expectedError), fmt.Sprint(f.leader.Execute(payment)))
+		require.Equal(f.t, fmt.Sprint(expectedError), fmt.Sprint(f.leader.ExecuteWithHints(payment, hints[0])))
+		hints = hints[1:]
 		require.Equal(f.t, expected, payment.Effects)
 		return expectedError != nil
 	})

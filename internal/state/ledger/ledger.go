@@ -83,7 +83,6 @@ type Ledger struct {
 	reader           *Reader
 	sharedJournalEnd *atomic.Uint64
 
-	prefetched    prefetchedHints
 	prefetchQueue prefetchQueue
 	effectsBuffer effects.Effects
 	// groupEffects is the result of decodeRows.

@@ -27,7 +27,7 @@ func (x *accountIndex) loadSlots(hashes []uint64) (sum uint32) {
 }
 
 //go:noinline
-func (t *accountTable) loadRecords(hints []accountHints) (sum uint32) {
+func (t *accountTable) loadRecords(hints []AccountHints) (sum uint32) {
 	for _, hint := range hints {
 		sum += t.getRecord(hint.sender).newestUndo + t.getRecord(hint.receiver).newestUndo
 	}
@@ -48,7 +48,7 @@ func (t *accountTable) prefetchSlots(index *accountIndex, first uint32, hashes [
 // mispredicted branch between two loads would keep their misses from overlapping.
 //
 //go:noinline
-func (l *Ledger) loadNewestUndos(hints []accountHints) (sum uint32) {
+func (l *Ledger) loadNewestUndos(hints []AccountHints) (sum uint32) {
 	var positions [prefetchCount + 1]uint64
 	count, nearStart := 0, l.journal.getNearStart()
 	for _, hint := range hints {
@@ -76,40 +76,29 @@ func convertToInt(value bool) int {
 	return 0
 }
 
-// accountHints holds the likely indexes of the sender and the receiver of a payment. Any value is safe.
-type accountHints struct {
+// AccountHints holds the likely indexes of the sender and the receiver of a payment. Any value is safe.
+type AccountHints struct {
 	sender, receiver uint32
 }
 
-// prefetchedHints holds the hints of the payments of the last Prefetch, which are likely to be applied in that order.
-type prefetchedHints struct {
-	hints      [PrefetchPaymentCount]accountHints
-	takenCount uint
-}
-
-func (p *prefetchedHints) takeHints() accountHints {
-	p.takenCount++
-	return p.hints[(p.takenCount-1)%PrefetchPaymentCount]
-}
-
-// Prefetch loads what the next calls of Execute will read, for at most PrefetchPaymentCount payments, into the CPU's
-// cache.
-func (l *Ledger) Prefetch(payments []*chain.Payment) {
+// Prefetch loads what ExecuteWithHints will read, for at most PrefetchPaymentCount payments, into the CPU's cache. It
+// returns the hints of each payment.
+func (l *Ledger) Prefetch(payments []*chain.Payment) (hints [PrefetchPaymentCount]AccountHints) {
 	defer runtime.KeepAlive(l)
 	if l.accounts.count < recordsPerPage {
-		return
+		return hints
 	}
 	hashes := make([]uint64, 0, prefetchCount)
 	for _, payment := range payments {
 		hashes = append(hashes, hashAddress(&payment.Sender), hashAddress(&payment.To))
 	}
-	l.prefetched.takenCount = 0
-	l.loadAccounts(hashes, l.prefetched.hints[:len(payments)])
+	l.loadAccounts(hashes, hints[:len(payments)])
 	l.prefetchCalls(payments)
+	return hints
 }
 
 // loadAccounts is findHints, and loads all that a change of those accounts reads.
-func (l *Ledger) loadAccounts(hashes []uint64, hints []accountHints) {
+func (l *Ledger) loadAccounts(hashes []uint64, hints []AccountHints) {
 	l.accounts.findHints(hashes, hints)
 	l.accounts.loadRecords(hints)
 	l.loadNewestUndos(hints)
@@ -117,10 +106,10 @@ func (l *Ledger) loadAccounts(hashes []uint64, hints []accountHints) {
 
 // findHints sets each of hints from two elements of hashes. It reads no record, so an index is only the first one in
 // the probe sequence whose hash bits match. The table must not be empty.
-func (t *accountTable) findHints(hashes []uint64, hints []accountHints) {
+func (t *accountTable) findHints(hashes []uint64, hints []AccountHints) {
 	t.index.loadSlots(hashes)
 	for index := range hints {
-		hints[index] = accountHints{t.index.findCandidate(hashes[2*index]), t.index.findCandidate(hashes[2*index+1])}
+		hints[index] = AccountHints{t.index.findCandidate(hashes[2*index]), t.index.findCandidate(hashes[2*index+1])}
 	}
 }
 

@@ -21,7 +21,7 @@ const minParallelPaymentCount = 1024
 type Replayer struct {
 	// payments and hints have an element for each payment of the block.
 	payments []effects.Effects
-	hints    []accountHints
+	hints    []AccountHints
 	// transfers is the memory of the first transfer of each payment.
 	transfers []effects.Transfer
 }

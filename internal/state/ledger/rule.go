@@ -48,8 +48,12 @@ func (l *Ledger) Check(payment *chain.Payment) error {
 // SelectBlock. It sets payment.Effects unless the payment is a plain transfer. A refusal is a *RefusalError and changes
 // nothing.
 func (l *Ledger) Execute(payment *chain.Payment) error {
+	return l.ExecuteWithHints(payment, AccountHints{})
+}
+
+// ExecuteWithHints is Execute, and is faster if hints is the result of a Prefetch for payment.
+func (l *Ledger) ExecuteWithHints(payment *chain.Payment, hints AccountHints) error {
 	defer runtime.KeepAlive(l)
-	hints := l.prefetched.takeHints()
 	if l.isValidPlainTransfer(payment, &hints) {
 		fee := l.block.ComputeFee(payment.GasUsed)
 		if l.tryApplyTransfer(&plainTransfer{&payment.Sender, &payment.To, payment.Nonce, &payment.Value, &fee}, hints) {
@@ -70,7 +74,7 @@ func (l *Ledger) Execute(payment *chain.Payment) error {
 
 // isValidPlainTransfer spares nearly every plain transfer the rule, which accepts all that it accepts. It corrects
 // hints.sender.
-func (l *Ledger) isValidPlainTransfer(payment *chain.Payment, hints *accountHints) bool {
+func (l *Ledger) isValidPlainTransfer(payment *chain.Payment, hints *AccountHints) bool {
 	if payment.Effects != nil || !l.block.IsPlainTransfer(payment) {
 		return false
 	}
@@ -157,15 +161,15 @@ func (l *Ledger) ExpireHold() *chain.Payment {
 // ExecuteEntry is ApplyEntry for an audit: it trusts no effects, and executes each payment. It takes the signers from
 // the batch.
 func (l *Ledger) ExecuteEntry(entry *chain.Entry) (Version, error) {
-	return l.processEntry(entry, func(recorded *chain.Payment) error {
+	return l.processEntry(entry, func(recorded *chain.Payment, hints AccountHints) error {
 		if entry.Solo && rule.IsExpiry(recorded) {
 			return fmt.Errorf("%w: a solo epoch expires a hold", ErrWrongEffects)
 		}
-		return l.executeRecorded(recorded)
+		return l.executeRecorded(recorded, hints)
 	})
 }
 
-func (l *Ledger) executeRecorded(recorded *chain.Payment) error {
+func (l *Ledger) executeRecorded(recorded *chain.Payment, hints AccountHints) error {
 	parsed := *recorded
 	if recorded.Effects != nil {
 		if err := parsed.Decode(recorded.Raw); err != nil {
@@ -173,7 +177,7 @@ func (l *Ledger) executeRecorded(recorded *chain.Payment) error {
 		}
 		parsed.SetSigners(recorded.Sender, recorded.Effects.FeePayer)
 	}
-	if err := l.Execute(&parsed); err != nil {
+	if err := l.ExecuteWithHints(&parsed, hints); err != nil {
 		return err
 	}
 	if parsed.Effects != recorded.Effects && !reflect.DeepEqual(parsed.Effects, recorded.Effects) {

@@ -89,9 +89,9 @@ func (p *peakLoad) executeBatch() {
 	}
 	accounts := p.executed.Ledger()
 	for group := range slices.Chunk(p.payments, ledger.PrefetchPaymentCount) {
-		accounts.Prefetch(group)
-		for _, payment := range group {
-			if err := accounts.Execute(payment); err != nil {
+		hints := accounts.Prefetch(group)
+		for offset, payment := range group {
+			if err := accounts.ExecuteWithHints(payment, hints[offset]); err != nil {
 				p.b.Fatal(err)
 			}
 		}

@@ -316,6 +316,13 @@ func (s *Sequencer) prefetchAccounts() {
 // execute applies, parks or refuses request, and reports whether it was applied.
 func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	payment := request.Payment
+	// Up to half of the payments overtake a predecessor, if busy senders use several gateways.
+	if request.RejectIf == 0 && s.chain.Ledger().IsAheadOfNonce(payment, request.hints) {
+		request.lacksFunds, request.isUnknownSender = false, false
+		if s.tryPark(now, request) {
+			return false
+		}
+	}
 	err := s.chain.Ledger().ExecuteWithHints(payment, request.hints)
 	if err == nil {
 		s.inbox.charge(now, request)
@@ -335,18 +342,28 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		return false
 	}
 	request.lacksFunds = code == wire.RefusalInsufficientFunds
-	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.getActiveTime(payment.GetNonceOwner())) {
-		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
-		if evicted := s.parking.add(request); evicted != nil {
-			s.refuse(evicted, wire.Refusal{
-				Code: wire.RefusalUnavailable, Message: "too many payments wait for an earlier nonce or for funds",
-				IsEviction: true, IsReturned: !evicted.lacksFunds && !evicted.isUnknownSender,
-			})
-		}
+	request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
+	mayWait := code == wire.RefusalNonceTooHigh || request.lacksFunds
+	if !mayWait || !s.tryPark(now, request) {
+		s.refuse(request, newRefusal(payment, cause, code))
+	}
+	return false
+}
+
+// tryPark passes request to the parking table, or reports false if its wait has ended.
+func (s *Sequencer) tryPark(now monotime.Time, request *Request) bool {
+	// The sender's activity only extends the deadline, so most requests need no lookup of it.
+	if now >= request.getParkingDeadline(0) &&
+		now >= request.getParkingDeadline(s.parking.getActiveTime(request.Payment.GetNonceOwner())) {
 		return false
 	}
-	s.refuse(request, newRefusal(payment, cause, code))
-	return false
+	if evicted := s.parking.add(request); evicted != nil {
+		s.refuse(evicted, wire.Refusal{
+			Code: wire.RefusalUnavailable, Message: "too many payments wait for an earlier nonce or for funds",
+			IsEviction: true, IsReturned: !evicted.lacksFunds && !evicted.isUnknownSender,
+		})
+	}
+	return true
 }
 
 // hasNotices reports whether CutNotices may have work to do.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"flag"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -200,6 +201,10 @@ func (f *fastPathTest) executeGroup(payments ...*chain.Payment) []*chain.Payment
 	hints := prefetched[:]
 	return slices.DeleteFunc(payments, func(payment *chain.Payment) bool {
 		expected, expectedError := f.model.executePayment(f.leader.block, *payment)
+		cause, _ := errors.AsType[*RefusalError](expectedError)
+		isAhead := errors.Is(expectedError, rule.ErrNonceTooHigh) && payment.Envelope == nil &&
+			(cause.ExpectedNonce != 0 || !cause.Balance.IsZero())
+		require.Equal(f.t, isAhead, f.leader.IsAheadOfNonce(payment, hints[0]), "refusal %v", expectedError)
 		require.Equal(f.t, fmt.Sprint(expectedError), fmt.Sprint(f.leader.ExecuteWithHints(payment, hints[0])))
 		hints = hints[1:]
 		require.Equal(f.t, expected, payment.Effects)

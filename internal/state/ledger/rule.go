@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
@@ -90,6 +91,22 @@ func (l *Ledger) isValidPlainTransfer(payment *chain.Payment, hints *AccountHint
 	isFunded := !isOverflow && !sender.Balance.Lt(&cost) && !l.block.LacksMinimumBalance(&sender.Balance)
 	return isFunded && payment.Nonce == sender.Nonce && payment.FeeCap >= l.block.BaseFee &&
 		!l.records.mayBeFrozen(&payment.Sender) && !l.records.mayBeFrozen(&payment.To) &&
+		l.notices.getRejection(&payment.Hash) == ""
+}
+
+// IsAheadOfNonce reports whether Execute is sure to return rule.ErrNonceTooHigh, for a sender that has a nonce or a
+// balance. It runs no rule and allocates nothing, and is false for every envelope.
+func (l *Ledger) IsAheadOfNonce(payment *chain.Payment, hints AccountHints) bool {
+	defer runtime.KeepAlive(l)
+	index, exists := l.accounts.findHintedAccount(&payment.Sender, hints.sender)
+	if !exists || payment.Envelope != nil {
+		return false
+	}
+	sender := &l.accounts.getRecord(index).Account
+	if payment.Nonce <= sender.Nonce || sender.Nonce == 0 && sender.Balance.IsZero() {
+		return false
+	}
+	return payment.FeeCap >= l.block.BaseFee && !isSameAddress(&payment.Sender, &contract.HoldsAddress) &&
 		l.notices.getRejection(&payment.Hash) == ""
 }
 

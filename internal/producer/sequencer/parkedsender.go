@@ -1,10 +1,7 @@
 package sequencer
 
 import (
-	"math"
 	"time"
-
-	"github.com/google/btree"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -17,18 +14,7 @@ const (
 	retentionTime = 10 * time.Second
 	// scanCostPerRequest spaces the scans of a long queue, which bounds their share of a core.
 	scanCostPerRequest = 2 * time.Microsecond
-	queueTreeDegree    = 16
 )
-
-// parkedRequest repeats the nonce, so that a search reads no request. order ascends with the time of parking.
-type parkedRequest struct {
-	nonce, order uint64
-	*Request
-}
-
-func isParkedBefore(left, right parkedRequest) bool {
-	return left.nonce < right.nonce || left.nonce == right.nonce && left.order < right.order
-}
 
 // parkedSender is the queue of one nonce sequence.
 //
@@ -37,7 +23,7 @@ func isParkedBefore(left, right parkedRequest) bool {
 // So a long queue that times out while its sender advances is retained: its requests get no refusal, their calls end
 // with an unknown outcome, and all execute once each missing nonce has come back.
 type parkedSender struct {
-	requests *btree.BTreeG[parkedRequest]
+	requests parkedQueue
 	// activeAt is when a payment of the sender last executed, or arrived with a nonce that requests lacked.
 	activeAt monotime.Time
 	// executedAt is when a payment of the sender last executed while requests was not empty, or 0.
@@ -50,21 +36,21 @@ type parkedSender struct {
 }
 
 // findCopy returns an earlier copy of request from its origin, or nil. hasNonce is set if any request has its nonce.
-func (s *parkedSender) findCopy(request *Request) (earlier *Request, hasNonce bool) {
+// position is the result of findPosition for that nonce.
+func (s *parkedSender) findCopy(request *Request, position queuePosition) (earlier *Request, hasNonce bool) {
 	comparedCount, nonce := 0, request.Payment.Nonce
-	s.requests.DescendLessOrEqual(parkedRequest{nonce: nonce, order: math.MaxUint64}, func(parked parkedRequest) bool {
-		if parked.nonce != nonce {
-			return false
+	for parked := range s.requests.descendFrom(position) {
+		if parked.nonce != nonce || comparedCount == maxComparedCopyCount {
+			break
 		}
 		comparedCount++
 		isSameCall := parked.Origin == request.Origin && parked.AttemptID == request.AttemptID
 		isSameWait := parked.RejectIf == request.RejectIf && parked.lacksFunds == request.lacksFunds
 		if isSameCall && isSameWait && parked.Payment.Hash == request.Payment.Hash {
-			earlier = parked.Request
+			return parked.Request, true
 		}
-		return earlier == nil && comparedCount < maxComparedCopyCount
-	})
-	return earlier, comparedCount > 0
+	}
+	return nil, comparedCount > 0
 }
 
 // getDeadline returns when the wait of request ends if the sender stays inactive.
@@ -83,10 +69,10 @@ func (s *parkedSender) getScanTime() monotime.Time {
 
 // isTimingOutWhileAdvancing reports whether a long queue has a timed-out request in whose wait the sender advanced.
 func (s *parkedSender) isTimingOutWhileAdvancing(now monotime.Time) (hasTimeout bool) {
-	if s.requests.Len() < shortQueueLength || s.executedAt == 0 || now-s.activeAt >= wire.MaxWait {
+	if s.requests.length < shortQueueLength || s.executedAt == 0 || now-s.activeAt >= wire.MaxWait {
 		return false
 	}
-	s.requests.Ascend(func(parked parkedRequest) bool {
+	s.requests.ascend(func(parked parkedRequest) bool {
 		hasTimeout = parked.isRetainable() && parked.ArrivedAt <= s.executedAt && parked.GetDeadline() <= now
 		return !hasTimeout
 	})
@@ -99,7 +85,7 @@ func (s *parkedSender) takeExpired(now monotime.Time) (expired []parkedRequest) 
 	s.earliestDeadline = now + wire.MaxWait
 	// outlived is the previous request if only the retention keeps it. A newer copy replaces it.
 	var outlived parkedRequest
-	s.requests.Ascend(func(parked parkedRequest) bool {
+	s.requests.ascend(func(parked parkedRequest) bool {
 		if outlived.Request != nil && outlived.Payment.Hash == parked.Payment.Hash {
 			expired = append(expired, outlived)
 		}
@@ -115,9 +101,7 @@ func (s *parkedSender) takeExpired(now monotime.Time) (expired []parkedRequest) 
 		}
 		return true
 	})
-	for _, parked := range expired {
-		s.requests.Delete(parked)
-	}
-	s.nextScanAt = now + time.Duration(s.requests.Len())*scanCostPerRequest
+	s.requests.removeAll(expired)
+	s.nextScanAt = now + time.Duration(s.requests.length)*scanCostPerRequest
 	return expired
 }

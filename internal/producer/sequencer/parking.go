@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/google/btree"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -33,13 +32,16 @@ const (
 	minReportedAge = 100 * time.Millisecond
 	// scanCostPerSender spaces the scans of a table with many senders, which bounds their share of a core.
 	scanCostPerSender = time.Microsecond
+	// maxFreeSenderCount covers the senders whose queues empty within one batch.
+	maxFreeSenderCount = 256
 )
 
 // parking holds the requests that are ahead of their nonce or of the money that funds them.
 type parking struct {
 	// bySender is keyed by chain.Payment.GetNonceOwner, so each nonce key of an account counts as a sender.
-	bySender  map[common.Address]*parkedSender
-	freeNodes *btree.FreeListG[parkedRequest]
+	bySender map[common.Address]*parkedSender
+	// freeSenders holds at most maxFreeSenderCount values that have left bySender, and are as new.
+	freeSenders []*parkedSender
 	// lastOrder is the highest parkedRequest.order.
 	lastOrder    uint64
 	small, large parkingUsage
@@ -58,15 +60,12 @@ type parking struct {
 // parkingUsage is the memory of the parked requests of one size.
 type parkingUsage struct {
 	byteCount, unknownBytes int
-	// originBytes is the memory at each origin.
-	originBytes map[wire.NodeID]int
+	// originBytes is the memory at each origin, by getOriginKey.
+	originBytes map[uint32]int
 }
 
 func newParking() parking {
-	return parking{
-		bySender:  map[common.Address]*parkedSender{},
-		freeNodes: btree.NewFreeListG[parkedRequest](btree.DefaultFreeListSize),
-	}
+	return parking{bySender: map[common.Address]*parkedSender{}}
 }
 
 // getActiveTime returns parkedSender.activeAt, or 0 for a sender without requests.
@@ -83,22 +82,23 @@ func (p *parking) add(request *Request) (evicted *Request) {
 	owner, nonce := request.Payment.GetNonceOwner(), request.Payment.Nonce
 	parked := p.bySender[owner]
 	if parked == nil {
-		parked = &parkedSender{requests: btree.NewWithFreeListG(queueTreeDegree, isParkedBefore, p.freeNodes)}
+		parked = p.allocateSender()
 	}
-	earlier, hasNonce := parked.findCopy(request)
+	position := parked.requests.findPosition(nonce)
+	earlier, hasNonce := parked.findCopy(request, position)
 	if earlier != nil {
 		earlier.mergeCopy(request)
 		p.unreported = append(p.unreported, earlier)
 		return nil
 	}
-	queueLength := parked.requests.Len()
+	queueLength := parked.requests.length
 	if queueLength >= maxParkedPerSender || p.isFull(request, queueLength, 0) {
-		highest, _ := parked.requests.Max()
-		if highest.nonce <= nonce || p.isFull(request, queueLength, evictionSlackBytes) {
+		if queueLength == 0 || parked.requests.getHighest().nonce <= nonce || p.isFull(request, queueLength, evictionSlackBytes) {
 			return request
 		}
-		parked.requests.DeleteMax()
-		evicted = highest.Request
+		evicted = parked.requests.getHighest().Request
+		parked.requests.removeHighest()
+		position = parked.requests.findPosition(nonce)
 		p.account(evicted, -1)
 	}
 	if !hasNonce {
@@ -115,11 +115,34 @@ func (p *parking) add(request *Request) (evicted *Request) {
 	parked.earliestDeadline = min(parked.earliestDeadline, deadline)
 	p.nextScanAt = min(p.nextScanAt, deadline)
 	p.lastOrder++
-	parked.requests.ReplaceOrInsert(parkedRequest{nonce, p.lastOrder, request})
+	parked.requests.insertAt(position, parkedRequest{nonce, p.lastOrder, request})
 	p.account(request, 1)
 	p.unreported = append(p.unreported, request)
 	return evicted
 }
+
+func (p *parking) allocateSender() *parkedSender {
+	last := len(p.freeSenders) - 1
+	if last < 0 {
+		return new(parkedSender)
+	}
+	parked := p.freeSenders[last]
+	p.freeSenders = slices.Delete(p.freeSenders, last, last+1)
+	return parked
+}
+
+// removeSender takes a sender whose queue is empty.
+func (p *parking) removeSender(sender common.Address, parked *parkedSender) {
+	delete(p.bySender, sender)
+	// The list of segments of a long queue would keep its memory.
+	if len(p.freeSenders) < maxFreeSenderCount && cap(parked.requests.segments) <= 1 {
+		*parked = parkedSender{requests: parked.requests}
+		p.freeSenders = append(p.freeSenders, parked)
+	}
+}
+
+// getOriginKey returns a key without padding, which a map hashes several times as fast as a wire.NodeID.
+func getOriginKey(origin wire.NodeID) uint32 { return uint32(origin.Role)<<16 | uint32(origin.Index) }
 
 func (p *parking) getUsage(request *Request) *parkingUsage {
 	if request.isLarge() {
@@ -134,7 +157,8 @@ func (p *parking) isFull(request *Request, queueLength, slackBytes int) bool {
 	if queueLength >= shortQueueLength {
 		totalLimit, originLimit = totalLimit-totalLimit/reserveDivisor, originLimit-originLimit/reserveDivisor
 	}
-	return usage.byteCount >= totalLimit+slackBytes || usage.originBytes[request.Origin] >= originLimit+slackBytes ||
+	return usage.byteCount >= totalLimit+slackBytes ||
+		usage.originBytes[getOriginKey(request.Origin)] >= originLimit+slackBytes ||
 		request.isUnknownSender && usage.unknownBytes >= maxParkedUnknownBytes+slackBytes
 }
 
@@ -147,11 +171,13 @@ func (p *parking) account(request *Request, sign int) {
 	request.isParked = sign > 0
 	*p.getBucketCount(request.Payment.GetNonceOwner()) += int32(sign)
 	if usage.originBytes == nil {
-		usage.originBytes = map[wire.NodeID]int{}
+		usage.originBytes = map[uint32]int{}
 	}
 	usage.byteCount += sign * request.getMemoryBytes()
-	if usage.originBytes[request.Origin] += sign * (len(request.Raw) + wire.TrackedExtraBytes); usage.originBytes[request.Origin] == 0 {
-		delete(usage.originBytes, request.Origin)
+	origin := getOriginKey(request.Origin)
+	usage.originBytes[origin] += sign * (len(request.Raw) + wire.TrackedExtraBytes)
+	if sign < 0 && usage.originBytes[origin] == 0 {
+		delete(usage.originBytes, origin)
 	}
 	if request.lacksFunds {
 		p.unfundedCount += sign
@@ -161,21 +187,22 @@ func (p *parking) account(request *Request, sign int) {
 	}
 }
 
-// resumeWhile moves the leading requests of sender that match into the inbox.
+// resumeUnfunded moves the leading requests of sender that lack funds into the inbox.
+func (p *parking) resumeUnfunded(now monotime.Time, sender common.Address, destination *inbox) {
+	if parked := p.bySender[sender]; parked != nil {
+		p.resumeWhile(now, sender, parked, destination, func(first parkedRequest) bool { return first.lacksFunds })
+	}
+}
+
+// resumeWhile moves the leading requests of parked that match into the inbox. parked is the queue of sender.
 func (p *parking) resumeWhile(
-	now monotime.Time, sender common.Address, destination *inbox, matches func(parkedRequest) bool,
+	now monotime.Time, sender common.Address, parked *parkedSender, destination *inbox, matches func(parkedRequest) bool,
 ) {
-	parked := p.bySender[sender]
-	if parked == nil {
-		return
+	for queue := &parked.requests; queue.length > 0 && matches(queue.getLowest()); queue.removeLowest() {
+		p.resume(now, queue.getLowest().Request, destination)
 	}
-	for first, isFound := parked.requests.Min(); isFound && matches(first); first, isFound = parked.requests.Min() {
-		parked.requests.DeleteMin()
-		p.resume(now, first.Request, destination)
-	}
-	if parked.requests.Len() == 0 {
-		parked.requests.Clear(true)
-		delete(p.bySender, sender)
+	if parked.requests.length == 0 {
+		p.removeSender(sender, parked)
 	}
 }
 
@@ -186,7 +213,7 @@ func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, non
 	}
 	if parked := p.bySender[sender]; parked != nil {
 		parked.activeAt, parked.executedAt = now, now
-		p.resumeWhile(now, sender, destination, func(first parkedRequest) bool { return first.nonce <= nonce+1 })
+		p.resumeWhile(now, sender, parked, destination, func(first parkedRequest) bool { return first.nonce <= nonce+1 })
 	}
 }
 
@@ -205,11 +232,11 @@ func (p *parking) listSenders() []common.Address {
 func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
 	for _, sender := range p.listSenders() {
 		parked := p.bySender[sender]
-		parked.requests.Ascend(func(next parkedRequest) bool {
+		parked.requests.ascend(func(next parkedRequest) bool {
 			// A leader has judged the request, so its earlier hops were no forwarding loop.
 			next.ForwardCount = min(next.ForwardCount, 1)
 			// The next leader knows of no retention, and would take a lone request for new activity.
-			if parked.isRetained && next.isRetainable() || parked.requests.Len() == 1 {
+			if parked.isRetained && next.isRetainable() || parked.requests.length == 1 {
 				next.MaxWait = monotime.ToMicroseconds(parked.getDeadline(next.Request) - next.ArrivedAt)
 			}
 			p.resume(now, next.Request, destination)
@@ -235,7 +262,7 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 				groups = append(groups, expired)
 			}
 		}
-		if parked.requests.Len() == 0 {
+		if parked.requests.length == 0 {
 			delete(p.bySender, sender)
 		} else {
 			p.nextScanAt = min(p.nextScanAt, parked.getScanTime())
@@ -247,17 +274,25 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 	}
 }
 
-// appendReported appends the requests that are due for a report, in a deterministic order. Some may have left the table.
+// appendReported appends the requests that are due for a report, in a deterministic order.
 func (p *parking) appendReported(now monotime.Time, reported []*Request) []*Request {
-	for ; len(p.unreported) > 0 && now-p.unreported[0].ArrivedAt >= minReportedAge; p.unreported[0], p.unreported = nil, p.unreported[1:] {
-		reported = append(reported, p.unreported[0])
+	for len(p.unreported) > 0 {
+		first := p.unreported[0]
+		if first.isParked && now-first.ArrivedAt < minReportedAge {
+			break
+		}
+		if first.isParked {
+			reported = append(reported, first)
+		}
+		p.unreported[0] = nil
+		p.unreported = p.unreported[1:]
 	}
 	if len(p.bySender) > 0 && now < p.reportAt {
 		return reported
 	}
 	p.reportAt = now + reportPeriod
 	for _, sender := range p.listSenders() {
-		p.bySender[sender].requests.Ascend(func(parked parkedRequest) bool {
+		p.bySender[sender].requests.ascend(func(parked parkedRequest) bool {
 			if now-parked.ArrivedAt >= minReportedAge {
 				reported = append(reported, parked.Request)
 			}

@@ -45,7 +45,7 @@ func TestCopiesOfAParkedPaymentShareOneRequestAndOneRefusal(t *testing.T) {
 	}
 	require.Len(t, l.parking.bySender, 1)
 	for _, parked := range l.parking.bySender {
-		require.Equal(t, 1, parked.requests.Len())
+		require.Equal(t, 1, parked.requests.length)
 	}
 	l.now += wire.MaxWait
 	l.requireBatch(t)

@@ -331,7 +331,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		}
 		if s.parking.unfundedCount > 0 {
 			for _, transfer := range payment.Transfers() {
-				s.parking.resumeWhile(now, transfer.To, &s.inbox, func(parked parkedRequest) bool { return parked.lacksFunds })
+				s.parking.resumeUnfunded(now, transfer.To, &s.inbox)
 			}
 		}
 		return true

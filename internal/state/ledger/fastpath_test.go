@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"bytes"
-	"flag"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/big"

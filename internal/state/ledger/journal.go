@@ -176,9 +176,9 @@ func (l *Ledger) appendNoticeUndo() {
 
 // beginUndo appends a zero undo record, which no Reader sees before finishUndo.
 func (l *Ledger) beginUndo() *undoRecord {
-	chunkCount := len(l.journal.chunks)
+	chunkCapacity := cap(l.journal.chunks)
 	undo := l.journal.appendElement()
-	if len(l.journal.chunks) != chunkCount {
+	if cap(l.journal.chunks) != chunkCapacity {
 		l.publishTables()
 	}
 	return undo

@@ -76,17 +76,19 @@ func (l *Ledger) Unshare() {
 }
 
 func (l *Ledger) describeTables(journalEnd *atomic.Uint64) *sharedTables {
+	// A reader indexes only the chunks below journalEnd, so it can have the slots of the later ones already.
+	chunks := l.journal.chunks[:cap(l.journal.chunks)]
 	return &sharedTables{
 		accounts:    accountTable{pages: l.accounts.pages, index: l.accounts.index},
 		records:     accountTable{pages: l.records.table.pages, index: l.records.table.index},
-		journal:     chunkList[undoRecord]{chunks: l.journal.chunks, start: l.journal.start, dropped: l.journal.dropped},
+		journal:     chunkList[undoRecord]{chunks: chunks, start: l.journal.start, dropped: l.journal.dropped},
 		journalEnd:  journalEnd,
 		revertedEnd: l.revertedEnd,
 	}
 }
 
-// publishTables must follow each change of the journal's chunks, and precede a checkpoint after the accounts have
-// moved.
+// publishTables must follow each change of the journal's chunks but an append within their capacity, and precede a
+// checkpoint after the accounts have moved.
 func (l *Ledger) publishTables() {
 	l.accounts.hasMoved = false
 	l.records.table.hasMoved = false

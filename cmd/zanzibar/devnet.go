@@ -32,6 +32,7 @@ func newDevnetCommand() *cobra.Command {
 
 func newDevnetUpCommand(directory *string) *cobra.Command {
 	var isPrivate bool
+	var retentionBlocks uint64
 	var maxRoundTrip time.Duration
 	var leaderPriorities string
 	options := &devnet.Options{
@@ -60,6 +61,9 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 			}
 			if command.Flags().Changed("private") {
 				options.IsPrivate = &isPrivate
+			}
+			if command.Flags().Changed("retention-blocks") {
+				options.RetentionBlocks = &retentionBlocks
 			}
 			if command.Flags().Changed("max-round-trip") {
 				options.MaxRoundTrip = &maxRoundTrip
@@ -92,6 +96,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")
 	flags.StringVar(&options.HistoryURL, "history-url", "", "upload the history to the s3:// or file:// `URL`")
+	flags.Uint64Var(&retentionBlocks, "retention-blocks", 0, "keep only the last `N` final blocks on each producer; 0 keeps all")
 	flags.DurationVar(&maxRoundTrip, "max-round-trip", 0, maxRoundTripUsage)
 	flags.StringVar(&leaderPriorities, "leader-priority", "", leaderPriorityUsage)
 	flags.BoolVar(&isPrivate, "private", false, "serve balances and payments only with a token from \"zanzibar token\"")

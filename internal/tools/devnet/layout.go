@@ -28,6 +28,8 @@ type layout struct {
 	controlPort int
 	// proxyPorts is indexed by dialer and target. It is empty without link faults.
 	proxyPorts map[[2]wire.NodeID]int
+	// retentionBlocks is the producers' retention_blocks.
+	retentionBlocks uint64
 }
 
 func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
@@ -41,7 +43,7 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	topology.Brokers = make([]provision.Machine, chosen.BrokerCount)
 	topology.Gateways = make([]provision.Machine, chosen.GatewayCount)
 	topology.Verifiers = make([]provision.Machine, chosen.VerifierCount)
-	l := &layout{topology: topology, proxyPorts: map[[2]wire.NodeID]int{}}
+	l := &layout{topology: topology, proxyPorts: map[[2]wire.NodeID]int{}, retentionBlocks: chosen.RetentionBlocks}
 	assignPorts := func(getField func(*provision.Ports) *uint16, roles ...[]provision.Machine) {
 		for _, machines := range roles {
 			for index := range machines {
@@ -99,6 +101,9 @@ func (l *layout) isDialedBy(target, dialer wire.NodeID) bool {
 func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 	file := l.topology.BuildConfiguration(node)
 	limitCaches(file, node.Role, len(l.topology.Gateways))
+	if node.Role == wire.RoleProducer {
+		file.RetentionBlocks = l.retentionBlocks
+	}
 	if node.Role == wire.RoleGateway {
 		// The gateways' copies would compete with the producers and brokers for the one disk.
 		file.StoresState = new(false)

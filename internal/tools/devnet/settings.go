@@ -42,6 +42,7 @@ type settings struct {
 	BasePort          int    `json:"basePort"`
 	IsPrivate         bool   `json:"private,omitempty"`
 	HistoryURL        string `json:"historyUrl,omitempty"`
+	RetentionBlocks   uint64 `json:"retentionBlocks,omitempty"`
 	// MaxRoundTripMilliseconds and LeaderPriorities are those of the genesis.
 	MaxRoundTripMilliseconds uint64   `json:"maxRoundTripMilliseconds,omitempty"`
 	LeaderPriorities         []uint64 `json:"leaderPriorities,omitempty"`
@@ -126,6 +127,9 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 			return chosen, fmt.Errorf("--history-url: %w", err)
 		}
 		chosen.HistoryURL = options.HistoryURL
+	}
+	if options.RetentionBlocks != nil {
+		chosen.RetentionBlocks = *options.RetentionBlocks
 	}
 	if options.IsPrivate != nil {
 		chosen.IsPrivate = *options.IsPrivate

@@ -48,6 +48,7 @@ type Options struct {
 	IsPrivate         *bool
 	MaxRoundTrip      *time.Duration
 	LeaderPriorities  []uint64
+	RetentionBlocks   *uint64
 	// HistoryURL is empty to keep the saved one, or to have no object storage.
 	HistoryURL string
 	// AllowedOrigins applies to a private devnet. A public one allows every origin.

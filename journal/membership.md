@@ -19,8 +19,7 @@ A wrong guess: the first version computed N − Q + 1 literally, which is 0 for 
 ## The parts
 
 `acceptor`, `recovery`, `election`, `leadership`, `finality`, `forkchoice`, `tracker`, `catchup`, `wallclock` and `timing` are packages, because a file is no boundary. None imports the machine.
-The machine keeps what combines them with the tree, the ledger and the pacer: the head, the actions at a deadline, and the owner's queries. It still has 108 methods, of which 57 are the owner's interface.
-A type for the deadline was not built. Its state is in `watchdog` and `pacer` already, and what remains reads six other parts.
+That left 108 methods, and later features brought them to 124. The [second split](#the-second-split) leaves 75.
 
 The condition for voting had 17 terms, and its last raised the disk version. It is now three named clauses without an effect, and the version is taken in a statement of its own.
 `SoloTimeout` became `PromiseTimeout`, `StepDownGrace`, `LeaseGrace`, `HandoverTimeout` and `YieldDuration`. Two of its six uses were the same wait, seen from both sides of a handover.
@@ -36,6 +35,25 @@ One rule is new, and changed no event in those seeds: a vote counts only while n
 | Gateways and brokers | 9.8, 9.7, 9.0 | 10.2, 10.1, 9.3 |
 
 A gateway's freshness snapshot grew by about 300 bytes, and building it takes 3% of a simulation. The effect on real processes was not measured.
+
+## The second split
+
+Each new type took fields of the machine with it. None holds the machine: what it needs of another part is an argument, such as `ranking.Sample`, or the tracker.
+
+| Type | State that it owns |
+| --- | --- |
+| `forkchoice.Head` | The tip, its last seal, and the solo tips |
+| `sealtimer.Timer` | The pacer, the watchdog, the contested block, and the deadline of the last seal |
+| `ranking.Ranker` | Fitness, replication lag, relayed probes, resignation and priority. It also chooses the successor, which `election` did through a callback. |
+| `startup.Wait` | The wait for the peers, and the time of the last step |
+| `loggate.Gate` | The verdict counts, and the last yield |
+
+Of the 49 methods that went, 15 only forwarded a call or moved to the tracker. The owner now calls those parts itself, and the parts on which safety rests through the interfaces in `parts.go`.
+The first split had rejected a type for the deadline, because its actions read six parts. That is still so, and they stay in the machine. The timing under them needs only a height, the peers and one predicate.
+A type around `Commits`, `Barrier` and `Lease` was not built: it would read the acceptor, the election and the finality, and so be a second machine.
+
+**Behaviour.** `simulate -trace -messages-until 1h` prints every message. Its SHA-256 was equal before and after for each of 304 seeds: 120 ordinary, 60 of five producers, and 124 from the other ranges.
+The 52 with light gateways differed at first, also between two runs of one program: the trace printed the addresses in `wire.Excerpts`. They were compared with those masked.
 
 ## Assertions
 

@@ -83,7 +83,7 @@ func (m *Machine) getOverloadReason() string {
 	switch {
 	case m.rotation.Role() == rotation.RoleFollower:
 		return ""
-	case m.rotation.IsBehind():
+	case m.rotation.Finality.IsBehind():
 		return "the producer lacks a final block"
 	case m.chain.TailBytes() >= maxUnfinalizedBytes:
 		return "too many payments wait for finality"

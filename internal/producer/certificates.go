@@ -52,7 +52,7 @@ func (m *Machine) updateArchivedCertificates() bool {
 
 // issueCertificates certifies what the brokers have acknowledged, for the next write.
 func (m *Machine) issueCertificates() {
-	committed := m.tree.Get(m.rotation.Committed().Hash)
+	committed := m.tree.Get(m.rotation.Finality.Committed().Hash)
 	if committed == nil || !m.log.Certify(committed) {
 		return
 	}

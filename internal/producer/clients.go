@@ -79,7 +79,7 @@ func (c *clients) get(node wire.NodeID) *client {
 // that ends the wait may name any later entry, and the gateway can use it only if it holds that entry too.
 func (m *Machine) listWaitingGateways() (indexes []uint16) {
 	for _, c := range m.clients.list {
-		isWaiting := c.confirmationSequence > m.publisher.preconfirmedSequence || c.acceptanceSequence > m.rotation.Committed().Sequence
+		isWaiting := c.confirmationSequence > m.publisher.preconfirmedSequence || c.acceptanceSequence > m.rotation.Finality.Committed().Sequence
 		if isWaiting && c.address.Node.Role == wire.RoleGateway && len(indexes) < wire.MaxOriginCount {
 			indexes = append(indexes, c.address.Node.Index)
 		}
@@ -98,7 +98,7 @@ func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 }
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
-	m.rotation.ObserveProbe(now, from, probe)
+	m.rotation.Ranker.ObserveProbe(now, from, probe)
 	if from.Lane == wire.LaneClient {
 		m.clients.light.ObserveProbe(from, probe)
 		c := m.clients.get(from.Node)
@@ -121,7 +121,7 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		}
 		if len(probe.Certificates) > 0 && from.Node != wire.Producer(m.index) {
 			m.environment.Send(m.clients.get(wire.Producer(m.index)).address, &wire.Heartbeat{
-				Producer: wire.NoProducer, Committed: m.rotation.Committed(), Final: m.rotation.KnownFinal(), Certificates: probe.Certificates,
+				Producer: wire.NoProducer, Committed: m.rotation.Finality.Committed(), Final: m.rotation.Finality.Final(), Certificates: probe.Certificates,
 			})
 		}
 		if from.Node == wire.Producer(m.index) {
@@ -129,7 +129,7 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		}
 		if from.Node == wire.Producer(m.index) && m.rotation.NeedsLog(now) {
 			// The embedded gateway has links of its own, and its view waits for a final block that only it has heard of.
-			m.rotation.ObserveGatewayFinal(probe.Final)
+			m.rotation.Finality.ObserveGatewayFinal(probe.Final)
 		}
 		if !probe.IsLight {
 			m.fetchFromGateway(now, from, probe.Tip)
@@ -173,7 +173,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		}
 		m.environment.Send(probe.from, &wire.ProducerReport{
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
-			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: m.environment.IsVerifierOverloaded(probe.from.Node) || isOverloaded,
+			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.Finality.Final(), Overloaded: m.environment.IsVerifierOverloaded(probe.from.Node) || isOverloaded,
 			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegates(now) != nil,
 			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(), IsLeaderIndirect: nextHop != leader,
 			NextHandover: nextHandover.CountFromEarlier(now - probe.arrivedAt),

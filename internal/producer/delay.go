@@ -71,5 +71,5 @@ func (m *Machine) measureQueueDelay(now monotime.Time) time.Duration {
 
 // IsOnProbation reports whether the producer follows and is unfit to lead. Its route is then the gateways' last choice.
 func (m *Machine) IsOnProbation() bool {
-	return m.rotation.IsOnProbation() && m.rotation.Role() == rotation.RoleFollower
+	return m.rotation.Ranker.IsOnProbation() && m.rotation.Role() == rotation.RoleFollower
 }

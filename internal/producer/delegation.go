@@ -20,7 +20,7 @@ func (m *Machine) findDelegates(now monotime.Time) (delegates []*client) {
 		return nil
 	}
 	// A producer that cannot fetch the chain would see no outcome.
-	if m.rotation.KnownFinal().Block > m.tree.Final().Block+1 {
+	if m.rotation.Finality.Final().Block > m.tree.Final().Block+1 {
 		return nil
 	}
 	for _, c := range m.clients.list {

@@ -13,7 +13,7 @@ import (
 type preparation Machine
 
 func (p *preparation) IsPrepared(parent *chain.Entry) bool {
-	return p.rotation.GetNewFinal() == nil && p.chain.FindEntryStop(p.tree, parent, p.stepPaymentCount) == parent &&
+	return p.rotation.Finality.FindNewFinal() == nil && p.chain.FindEntryStop(p.tree, parent, p.stepPaymentCount) == parent &&
 		p.sequencer.IsNearlyHashed(p.tree, parent, p.stepPaymentCount)
 }
 
@@ -37,7 +37,7 @@ func (m *Machine) follow(now monotime.Time) monotime.Time {
 		m.sequencer.StepDown(now)
 	}
 	m.forwardRequests(now)
-	if m.rotation.GetNewFinal() != nil {
+	if m.rotation.Finality.FindNewFinal() != nil {
 		// The ledger is on its way to that seal.
 		return now
 	}
@@ -55,7 +55,7 @@ func (m *Machine) follow(now monotime.Time) monotime.Time {
 
 // finalize moves the root of the tree toward the newest seal that is known to be final.
 func (m *Machine) finalize(now monotime.Time) {
-	seal := m.rotation.GetNewFinal()
+	seal := m.rotation.Finality.FindNewFinal()
 	if seal == nil {
 		return
 	}
@@ -66,7 +66,7 @@ func (m *Machine) finalize(now monotime.Time) {
 			return
 		}
 	}
-	m.rotation.CheckFinalizable(seal)
+	m.rotation.Finality.CheckFinalizable(seal)
 	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
 	m.markArchivedCertificates(blocks[0].Number())
 	m.environment.ArchiveBlocks(blocks)

@@ -53,7 +53,7 @@ func (m *Machine) storeReceived(now monotime.Time, from wire.Address, entries []
 func (m *Machine) relay(now monotime.Time, from wire.Address, message wire.Message) {
 	m.sendToSubscribers(now, message)
 	for index := range m.genesis.Members().All() {
-		if address := getPeerAddress(index); address != from && m.rotation.IsPeerSubscribed(now, index) {
+		if address := getPeerAddress(index); address != from && m.rotation.Links.IsPeerSubscribed(now, index) {
 			m.environment.Send(address, message)
 		}
 	}
@@ -63,8 +63,8 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 	if m.isStorageFull() {
 		return
 	}
-	if m.rotation.GetNewFinal() == nil {
-		m.fetchers.catchUp.Step(now, m.tree, m.rotation.KnownFinal().Block)
+	if m.rotation.Finality.FindNewFinal() == nil {
+		m.fetchers.catchUp.Step(now, m.tree, m.rotation.Finality.Final().Block)
 	}
 	for index := range m.genesis.Members().All() {
 		if index != m.index {
@@ -139,6 +139,6 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
 	seal := m.fetchers.catchUp.HandleBlock(now, m.tree, block, func(entry *chain.Entry) int { return m.receiveEntry(now, wire.Address{}, entry) })
 	if seal != nil && seal.Block > m.tree.Final().Block {
-		m.rotation.ObserveFinalSeal(seal)
+		m.rotation.Finality.ObserveArchivedSeal(seal)
 	}
 }

@@ -35,7 +35,7 @@ func (f *finalityCertifier) recordVotes(sender uint8, votes []wire.FinalityVote)
 // certifyFinalBlocks builds the missing certificates of the newest final blocks, as far as the votes reach.
 func (m *Machine) certifyFinalBlocks() {
 	f := &m.finalityCertifier
-	final := m.tree.Get(m.rotation.KnownFinal().Hash)
+	final := m.tree.Get(m.rotation.Finality.Final().Hash)
 	if final == nil || final.Kind != chain.KindSeal || (final == f.final && !f.hasNewVotes) {
 		return
 	}

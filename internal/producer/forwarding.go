@@ -86,7 +86,7 @@ func (m *Machine) HandleLinkUp(now monotime.Time, remote wire.Address) {
 func (m *Machine) detectForwardingLoss(now monotime.Time) {
 	f := &m.forwarding
 	for index := range m.genesis.Members().Peers(m.index) {
-		if now-f.sentAt[index] < m.genesis.Interval() && !m.rotation.IsPeerConnected(now, index) {
+		if now-f.sentAt[index] < m.genesis.Interval() && !m.rotation.Links.IsPeerConnected(now, index) {
 			f.sentAt[index], f.isLossPending = 0, true
 		}
 	}

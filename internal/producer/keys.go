@@ -17,7 +17,7 @@ func (m *Machine) GetLedgerState(now monotime.Time) linkauth.LedgerState {
 		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, LogConfirmedAt: m.log.GetKeyConfirmationTime(),
 	}
 	leader, _ := m.rotation.GetLeader(now)
-	if leader != wire.NoProducer && m.rotation.IsVoter() && !m.rotation.NeedsLog(now) && m.rotation.KnownFinal().Block <= final.Block+1 {
+	if leader != wire.NoProducer && m.rotation.IsVoter() && !m.rotation.NeedsLog(now) && m.rotation.Finality.Final().Block <= final.Block+1 {
 		result.ConfirmedAt = now
 	}
 	return result

@@ -227,13 +227,13 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 }
 
 // Resign starts a graceful stop: the producer hands over if it leads.
-func (m *Machine) Resign() { m.rotation.Resign() }
+func (m *Machine) Resign() { m.rotation.Ranker.Resign() }
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.stepTime = now
 	clear(m.fetchBudget)
-	m.rotation.ObserveWallClocks(m.environment.GetUnixTime(), m.log.EstimateUnixTime(now))
+	m.rotation.Clocks.Observe(m.environment.GetUnixTime(), m.log.EstimateUnixTime(now))
 	evidence := m.log.GetEvidence(now)
 	for _, heartbeat := range evidence.Heartbeats {
 		if heartbeat != nil {
@@ -255,7 +255,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		m.performAction(now, &action)
 	}
 
-	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.rotation.GetDeadline())
+	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.rotation.SealTimer.GetDeadline())
 	var ownTip *chain.Entry
 	if m.rotation.Role() != rotation.RoleFollower {
 		m.stepSequencer(now)
@@ -268,8 +268,8 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		if batchAt := m.getBatchTime(now); batchAt > now && m.sequencer.CountQueued() > 0 {
 			wakeAt = min(wakeAt, batchAt)
 		}
-		if ownTip = m.rotation.Head(); m.rotation.GetSealTime() > now {
-			wakeAt = min(wakeAt, m.rotation.GetSealTime())
+		if ownTip = m.rotation.Head(); m.rotation.SealTimer.GetSealTime() > now {
+			wakeAt = min(wakeAt, m.rotation.SealTimer.GetSealTime())
 		}
 	}
 	m.publishProgress(now)
@@ -282,7 +282,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.sendRefusals(now)
 	m.answerProbes(now)
 	m.answerRouteProbes(now)
-	m.log.SetDistant(m.rotation.HasDistantQuorum(now))
+	m.log.SetDistant(m.rotation.Ranker.HasDistantQuorum(now))
 	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))
 	m.fetchMissing(now)
 
@@ -293,9 +293,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		wakeAt = min(wakeAt, m.getBroadcastTime(now))
 	}
 	if m.rotation.CanPipelineSeal(now) {
-		wakeAt = min(wakeAt, m.rotation.GetRepeatTime())
+		wakeAt = min(wakeAt, m.rotation.SealTimer.GetRepeatTime())
 	}
-	if m.rotation.GetNewFinal() != nil {
+	if m.rotation.Finality.FindNewFinal() != nil {
 		wakeAt = now
 	}
 	m.pendingWork.recordStep(max(wakeAt, now+time.Microsecond), m.storage.queue.GetWriteStartTime(), m.executedCount)
@@ -349,7 +349,7 @@ func (m *Machine) getObsoleteHeight() uint64 {
 	if m.publishedSeal == nil {
 		return 0
 	}
-	return min(m.publishedSeal.Block, m.rotation.KnownFinal().Block)
+	return min(m.publishedSeal.Block, m.rotation.Finality.Final().Block)
 }
 
 // selectBlockTime returns the timestamp for a block at the time of the current step.
@@ -360,7 +360,7 @@ func (m *Machine) selectBlockTime() uint64 {
 
 // sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
 func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
-	seal := m.sequencer.Seal(m.rotation.Committed())
+	seal := m.sequencer.Seal(m.rotation.Finality.Committed())
 	m.emitEntry(now, seal)
 	m.counters.SealCount++
 	if seal.Block <= m.getObsoleteHeight() {
@@ -368,7 +368,7 @@ func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
 	}
 	m.publishedSeal = seal
 	m.environment.PublishBlock(&chain.Block{Entries: m.tree.GetBlockEntries(seal)})
-	m.rotation.HandlePublished(now, seal.Block)
+	m.rotation.SealTimer.HandlePublished(now, seal.Block)
 	return true
 }
 

@@ -62,7 +62,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	} else if now-p.ledAt > m.genesis.Interval() {
 		// For one interval after a handover, the old leader still reports on its last entries.
 		p.isBroadcastPending, m.certificates.isBroadcastOwed = false, false
-		m.finalityCertifier.broadcastHeight = m.rotation.KnownFinal().Block
+		m.finalityCertifier.broadcastHeight = m.rotation.Finality.Final().Block
 		return
 	}
 	var current wire.Heartbeat

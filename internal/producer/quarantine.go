@@ -48,7 +48,7 @@ func (m *Machine) reportQuarantineProgress(now monotime.Time, entry *chain.Entry
 
 // stepQuarantine releases what the peers have named too, and empties the quarantine of a producer that is in touch with the quorum.
 func (m *Machine) stepQuarantine(now monotime.Time) {
-	if m.releaseEntries(now, m.rotation.KnownFinal(), m.rotation.Committed()); !m.rotation.NeedsLog(now) {
+	if m.releaseEntries(now, m.rotation.Finality.Final(), m.rotation.Finality.Committed()); !m.rotation.NeedsLog(now) {
 		m.tree.ClearQuarantine()
 		m.fetchers.quarantinedSequence = 0
 	}

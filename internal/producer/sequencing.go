@@ -18,7 +18,7 @@ func (m *Machine) getLongBatchLength() int { return m.stepPaymentCount / longBat
 
 // stepSequencer emits the batches that have been built, and executes the next one if that is due.
 func (m *Machine) stepSequencer(now monotime.Time) {
-	if m.rotation.IsBehind() {
+	if m.rotation.Finality.IsBehind() {
 		// A final block is sure to abandon whatever this leader writes.
 		m.sequencer.DropDrafts()
 		return
@@ -57,7 +57,7 @@ func (m *Machine) isFullBatchDue() bool {
 
 // finishBlock sequences the queued requests before a seal, and leaves no draft.
 func (m *Machine) finishBlock(now monotime.Time) {
-	if m.rotation.IsBehind() {
+	if m.rotation.Finality.IsBehind() {
 		m.sequencer.DropDrafts()
 		return
 	}
@@ -76,7 +76,7 @@ func (m *Machine) executeBatch(now monotime.Time) bool {
 	head := m.rotation.Head()
 	peerSequence, logSequence := head.Sequence, head.Sequence
 	if m.rotation.Role() == rotation.RoleLeader {
-		peerSequence = m.rotation.Committed().Sequence
+		peerSequence = m.rotation.Finality.Committed().Sequence
 	}
 	// The acks of a distant log are late whatever the load, so a wait for them would relieve nothing.
 	if m.log.GetLeastRoundTrip() < sequencer.MaxLogHold {

@@ -53,19 +53,19 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 	head := m.rotation.Head()
 	return Status{
 		Counters: m.counters, Role: m.rotation.Role(), Leader: leader, IsVoter: m.rotation.IsVoter(), IsLive: m.rotation.IsLive(now),
-		NeedsDiskConfirmation: m.rotation.NeedsDiskConfirmation(),
-		State:                 m.rotation.State(), Head: head.Position(), Committed: m.rotation.Committed(), Final: m.tree.Final().Position(),
-		SealedHeight: m.tree.GetLastSeal(head).Block, SealAge: m.rotation.GetSealAge(now),
+		NeedsDiskConfirmation: m.rotation.Disk.NeedsDiskConfirmation(),
+		State:                 m.rotation.State(), Head: head.Position(), Committed: m.rotation.Finality.Committed(), Final: m.tree.Final().Position(),
+		SealedHeight: m.tree.GetLastSeal(head).Block, SealAge: m.rotation.SealTimer.GetSealAge(now),
 		DiskLatency: m.storage.queue.GetLatency(now), UnfinalizedBytes: m.chain.TailBytes(),
 		UnresolvedBatchCount: m.storage.abandonedCount - m.environment.GetResubmittedCount(),
-		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.VerdictCounts(),
-		Impairment: m.describeImpairment(now), IsFit: m.rotation.GetFitness() == wire.FitnessFit,
+		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.Gate.VerdictCounts(),
+		Impairment: m.describeImpairment(now), IsFit: m.rotation.Ranker.GetFitness() == wire.FitnessFit,
 	}
 }
 
 // observePeers must be called in each step.
 func (m *Machine) observePeers(now monotime.Time) {
-	if m.rotation.IsConnectedToQuorum(now) {
+	if m.rotation.Links.IsConnectedToQuorum(now) {
 		m.quorumConnectedAt = now
 	}
 }

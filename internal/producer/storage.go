@@ -250,13 +250,13 @@ func (m *Machine) startWrite(now monotime.Time) {
 }
 
 func (m *Machine) storeVoteNote() {
-	if note, isValid := m.rotation.GetVoteNote(&m.storage.writing); isValid {
+	if note, isValid := m.rotation.Disk.GetVoteNote(&m.storage.writing); isValid {
 		m.environment.StoreVoteNote(note)
 	}
 }
 
 // ConfirmDisk takes an operator's word that the disk holds every vote that the producer has sent.
-func (m *Machine) ConfirmDisk() error { return m.rotation.ConfirmDisk() }
+func (m *Machine) ConfirmDisk() error { return m.rotation.Disk.ConfirmDisk() }
 
 // HandleWritten records that the write in progress is durable.
 func (m *Machine) HandleWritten(now monotime.Time) {

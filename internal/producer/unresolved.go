@@ -16,14 +16,14 @@ func (m *Machine) GetUnresolvedBatches() *batchindex.List { return m.storage.unr
 
 // MayLackBatches reports whether GetUnresolvedBatches may lack a batch that this producer once had on disk.
 func (m *Machine) MayLackBatches() bool {
-	return m.storage.mayLackBatches || !m.rotation.IsDiskCurrent() || !m.rotation.IsVoter()
+	return m.storage.mayLackBatches || !m.rotation.Disk.IsDiskCurrent() || !m.rotation.IsVoter()
 }
 
 // observeRecovery must run before each write, because the first one after a recovery makes the disk count as current.
 func (m *Machine) observeRecovery(now monotime.Time) {
 	if s := &m.storage; !m.rotation.IsVoter() {
 		s.recoveringAt, s.mayLackBatches = now, s.mayLackBatches || m.rotation.State().NeedsRecovery
-	} else if !m.rotation.IsDiskCurrent() {
+	} else if !m.rotation.Disk.IsDiskCurrent() {
 		s.mayLackBatches = true
 	}
 }
@@ -87,7 +87,7 @@ func (m *Machine) advanceUnresolvedTip(batch *chain.Entry) {
 // describeStoredBatches summarizes GetUnresolvedBatches. It depends on no timer and on no belief about the leader.
 func (m *Machine) describeStoredBatches() wire.StoredBatches {
 	// The embedded gateway resolves the abandoned batches, and its view may be ahead of the sealer.
-	finalHeight := max(m.rotation.KnownFinal().Block, m.tree.Final().Block)
+	finalHeight := max(m.rotation.Finality.Final().Block, m.tree.Final().Block)
 	stored := wire.StoredBatches{ResolvedHeight: finalHeight, MayLackBatches: m.MayLackBatches()}
 	if tip := m.storage.unresolvedTip; tip != nil {
 		stored.Tip, stored.IsForked = tip.Position(), m.storage.hasForkedBatches || tip.Solo

@@ -7,7 +7,7 @@
 **Cause.** A read at `latest` skipped its barrier until one interval after the last seal. In a burst the next seal comes at once.
 The simulator showed the same after a takeover, whose contested block is sealed up to 300 ms early.
 
-**Fix.** A heartbeat's seal age now tells the earliest time at which any producer can seal (`rotation/earliestseal.go`). While a peer does not follow the leader, that is now, because the peer may hold a longer chain.
+**Fix.** A heartbeat's seal age now tells the earliest time at which any producer can seal (`rotation/sealtimer/earliest.go`). While a peer does not follow the leader, that is now, because the peer may hold a longer chain.
 Shortly before a seal is due, it is the earliest time of a takeover. No seal waits for this, and no message has changed.
 
 **Failed fix.** The first one announced a burst once it had begun, which no gateway hears before the first group of seals. The finder's script still gave 22 and then 19.

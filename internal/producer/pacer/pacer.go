@@ -53,6 +53,9 @@ func New(config Config, height uint64, assumedAt monotime.Time) Pacer {
 	return Pacer{config: config, height: height, assumedAt: assumedAt}
 }
 
+// GetHeight returns the height of the newest seal in the chain of the head.
+func (p *Pacer) GetHeight() uint64 { return p.height }
+
 // GetAdoptionTime returns when the producer wrote or adopted the newest seal.
 func (p *Pacer) GetAdoptionTime() monotime.Time { return p.adoptedAt }
 

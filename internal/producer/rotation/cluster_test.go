@@ -106,10 +106,10 @@ func (p *testProducer) step(now monotime.Time) {
 		p.storeNote()
 		p.writing = nil
 	}
-	p.ObserveWallClocks(startUnixTime+uint64((now-monotime.Origin)/time.Second)+p.clockOffset, 0)
-	if seal := p.GetNewFinal(); seal != nil {
+	p.Clocks.Observe(startUnixTime+uint64((now-monotime.Origin)/time.Second)+p.clockOffset, 0)
+	if seal := p.Finality.FindNewFinal(); seal != nil {
 		p.FollowFinal(now, seal)
-		p.CheckFinalizable(seal)
+		p.Finality.CheckFinalizable(seal)
 		p.entries.Finalize(seal)
 		p.HandleFinalized(now)
 	}
@@ -127,7 +127,7 @@ func (p *testProducer) step(now monotime.Time) {
 }
 
 func (p *testProducer) storeNote() {
-	if note, isValid := p.GetVoteNote(p.writing); isValid {
+	if note, isValid := p.Disk.GetVoteNote(p.writing); isValid {
 		p.note = &note
 	}
 }
@@ -138,7 +138,7 @@ func (p *testProducer) perform(now monotime.Time, action Action) {
 	}
 	if action.Kind == ActionSeal || action.Kind == ActionFollowerSeal {
 		p.emit(now, p.newSeal(p.Head(), p.SelectBlockTime(now, true)))
-		p.HandlePublished(now, p.GetSealedHeight())
+		p.SealTimer.HandlePublished(now, p.GetSealedHeight())
 	}
 }
 

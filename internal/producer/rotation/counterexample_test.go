@@ -18,7 +18,7 @@ import (
 func newClusterBeforeSeal() *testCluster {
 	c := newTestCluster(5, 1)
 	c.run(1500 * time.Millisecond)
-	c.run(c.producers[0].GetSealTime() - c.now - 2*tickDuration)
+	c.run(c.producers[0].SealTimer.GetSealTime() - c.now - 2*tickDuration)
 	return c
 }
 
@@ -82,14 +82,14 @@ func TestOneAckCommitsNothing(t *testing.T) {
 	c.run(leader.timeouts.PeerAckTimeout)
 	require.False(t, leader.IsLive(c.now))
 	c.run(time.Second)
-	require.EqualValues(t, 1, leader.KnownFinal().Block)
+	require.EqualValues(t, 1, leader.Finality.Final().Block)
 	require.NotEqual(t, seal.Position(), c.requireRecovery(t).Position(), "the other three have replaced the seal")
 }
 
 func TestTwoAnswersEndNoRecovery(t *testing.T) {
 	c := newClusterBeforeSeal()
 	seal := c.storeSeal(t, 0, 1, 4)
-	require.Equal(t, seal.Position(), c.producers[0].KnownFinal())
+	require.Equal(t, seal.Position(), c.producers[0].Finality.Final())
 	c.connect([]uint8{1, 2, 3})
 	c.producers[1].wipe()
 	c.run(2 * time.Second)
@@ -111,7 +111,7 @@ func TestAckOfALostDiskDoesNotCountAfterARecoveryWithoutTheLeader(t *testing.T) 
 	c.runUntil(t, "the leader has the ack of producer 2", func() bool {
 		return leader.peers.Get(2).Status.Ack == seal.Position()
 	})
-	require.EqualValues(t, 1, leader.KnownFinal().Block)
+	require.EqualValues(t, 1, leader.Finality.Final().Block)
 	c.requireRecovery(t)
 }
 
@@ -120,7 +120,7 @@ func TestAnswerOfARolledBackDiskWithoutTheFlagEndsNoRecovery(t *testing.T) {
 	leader := c.producers[0]
 	oldState, oldFinal := leader.state, leader.entries.Final()
 	seal := c.storeSeal(t, 0, 1, 4)
-	require.Equal(t, seal.Position(), leader.KnownFinal())
+	require.Equal(t, seal.Position(), leader.Finality.Final())
 	c.connect()
 	c.run(tickDuration)
 	c.producers[1].wipe()

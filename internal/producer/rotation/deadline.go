@@ -2,23 +2,18 @@ package rotation
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/gate"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
-	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// GetDeadline returns when the watchdog expires.
-func (m *Machine) GetDeadline() monotime.Time { return m.watchdog.GetDeadline() }
-
 // ExportProof returns the watchdog's newest proof on the clocks of the other nodes, for a heartbeat. That may reach a
 // peer which cannot get the seal, so it carries no proof until the gateways can serve the block.
 func (m *Machine) ExportProof(now monotime.Time, listBrokerClocks func(monotime.Time) []uint64) wire.SealProof {
-	if m.HasUnshownSeal(now, m.lastSeal.Block) {
+	if m.HasUnshownSeal(now, m.head.LastSeal().Block) {
 		return wire.SealProof{}
 	}
-	proof := m.watchdog.GetProof()
+	proof := m.SealTimer.GetProof()
 	exported := wire.SealProof{Height: proof.Height, BrokerClocks: listBrokerClocks(proof.At)}
 	for _, p := range m.peers.List() {
 		exported.ProducerClocks[p.Index] = p.TranslateProof(proof)
@@ -26,47 +21,36 @@ func (m *Machine) ExportProof(now monotime.Time, listBrokerClocks func(monotime.
 	return exported
 }
 
-// HandlePublished records that the owner has published its seal of that height to its clients.
-func (m *Machine) HandlePublished(now monotime.Time, height uint64) {
-	m.watchdog.RecordPublication(now, height)
-}
-
-// recordProof passes a proof to the watchdog, unless its seal is behind the head and so no progress to a client.
-func (m *Machine) recordProof(now monotime.Time, proof watchdog.Proof) {
-	if proof.Height >= m.lastSeal.Block {
-		m.watchdog.RecordProof(now, proof)
-	}
-}
-
 // isUp reports whether promise 1 binds the producer: it has a chain, that chain has begun, and it is not stopping.
-func (m *Machine) isUp() bool { return m.hasChain() && !m.startup.isNewChain && !m.isResigned }
+func (m *Machine) isUp() bool {
+	return m.hasChain() && !m.startup.IsNewChain() && !m.Ranker.IsResigned()
+}
 
 // hasChain reports whether the producer may seal alone. A disk that was known to be lost at the start first needs a
 // chain from somebody. Learning of a loss later changes nothing, or it would restart the watchdog while it runs.
 func (m *Machine) hasChain() bool {
-	isLost := m.startup.hadRecoveryFlag && m.acceptor.Current().NeedsRecovery
-	return !isLost || m.head.Sequence > 0
+	isLost := m.hadRecoveryFlag && m.acceptor.Current().NeedsRecovery
+	return !isLost || m.head.Tip().Sequence > 0
 }
 
 // mustSealNewHeight reports whether this follower seals past the greatest height, because all recent seals have
 // repeated a height. Two solo seals win by parent rule 2, and void the batches that they lack. So it creates such a
 // chain only if that lacks none.
 func (m *Machine) mustSealNewHeight(now monotime.Time) bool {
-	height, age := m.pacer.GetGreatestHeight(now)
-	isOverdue := m.pacer.IsNewHeightOverdue(now) && m.watchdog.IsHeightExpired(now, height, now-age)
-	if m.Role() != RoleFollower || !isOverdue || !m.ledger.IsPrepared(m.head) {
+	height, isExpired := m.SealTimer.FindExpiredHeight(now)
+	if m.Role() != RoleFollower || !isExpired || !m.ledger.IsPrepared(m.head.Tip()) {
 		return false
 	}
 	if leader := m.election.FindLiveLeader(now); leader != nil && leader.Status.HearsReceiver {
 		// That leader knows the height and its age.
 		return false
 	}
-	needsOneSeal := m.lastSeal.Block == height
-	if m.IsBehind() {
+	needsOneSeal := m.head.LastSeal().Block == height
+	if m.finality.IsBehind() {
 		// This chain is abandoned, so it voids nothing, and is not worth repeating heights on.
 		return needsOneSeal
 	}
-	soloSealCount := m.lastSeal.Block - min(m.lastSeal.Block, m.tree.GetLastSeal(m.tree.Best()).Block)
+	soloSealCount := m.head.LastSeal().Block - min(m.head.LastSeal().Block, m.tree.GetLastSeal(m.tree.Best()).Block)
 	return soloSealCount >= 2 || (soloSealCount == 0 && needsOneSeal) || m.holdsAllCommitted(now)
 }
 
@@ -79,33 +63,34 @@ func (m *Machine) holdsAllCommitted(now monotime.Time) bool {
 	mayKnowMore := func(p *tracker.Peer) bool {
 		return m.peers.IsReachable(now, p) && (p.Status.Leader != wire.NoProducer || p.Status.Accepted.Outranks(best))
 	}
-	return (hearsAll || hearsQuorum) && m.tree.Contains(m.head, best) && !m.peers.HasAny(mayKnowMore)
+	return (hearsAll || hearsQuorum) && m.tree.Contains(m.head.Tip(), best) && !m.peers.HasAny(mayKnowMore)
 }
 
 // sealAtDeadline returns the action of a producer whose watchdog has expired. Each path ends in a seal in this step.
 func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 	const reason = "the seal deadline passed"
 	switch {
-	case m.Role() == RoleLeader && m.hasUncommittedSeal(), m.isLeaseExpired(now):
+	case m.Role() == RoleLeader && m.head.HasUncommittedSeal(m.acceptor.Promised()), m.isLeaseExpired(now):
 		return m.openSolo(now, reason)
 	case m.Role() != RoleFollower:
-		m.verdictCounts[gate.ProceedDeadline]++
+		m.Gate.CountDeadlineSeal()
 		return Action{Kind: ActionSeal}
 	}
 	m.followHead(now, false)
-	if !m.ledger.IsPrepared(m.head) {
+	if !m.ledger.IsPrepared(m.head.Tip()) {
 		// One seal on a prefix of the chain wins by no parent rule, so it voids nothing that this producer holds.
 		return m.sealAsFollower(m.ledger.GetAppliedSeal(), 0, reason)
 	}
 	_, source := m.election.FindQuorumSource(now)
 	if source != nil || m.isCopying(now) || m.catchUp.IsCopyingLog(now) {
-		return m.sealAsFollower(m.head, 0, reason)
+		return m.sealAsFollower(m.head.Tip(), 0, reason)
 	}
 	return m.openSolo(now, reason)
 }
 
 func (m *Machine) sealAsFollower(parent *chain.Entry, minHeight uint64, reason string) Action {
-	m.verdictCounts[gate.ProceedDeadline]++
-	m.logger.Warn("sealing as a follower", "reason", reason, "parent", parent.Position(), "head", m.head.Position())
+	m.Gate.CountDeadlineSeal()
+	m.logger.Warn("sealing as a follower",
+		"reason", reason, "parent", parent.Position(), "head", m.head.Tip().Position())
 	return Action{Kind: ActionFollowerSeal, Parent: parent, Epoch: parent.Epoch, IsSolo: true, MinHeight: minHeight}
 }

@@ -10,51 +10,54 @@
 //
 //	acceptor    the votes, and which of them are on disk
 //	recovery    when a starting producer may vote
-//	election    who proposes, who is promised, and who succeeds a leader
+//	election    who proposes, and who is promised
 //	leadership  what a quorum has committed, confirmed and heard
 //	finality    which seal may be finalized
-//	forkchoice  the chain that a new epoch builds on
+//	forkchoice  the head, and the chain that a new epoch builds on
 //	tracker     each peer's status, and whether its votes count
 //	catchup     whether entries are still arriving
+//	startup     the wait for the peers after a start or a pause
+//	ranking     who is fit to lead, and who succeeds a leader
+//	sealtimer   when a seal is due, and the deadline that forces one when any other part is wrong
+//	loggate     whether the log shows a leader to yield to
 //	wallclock   block timestamps
 //
-// Beside them, pacer says when a seal is due, and watchdog forces a seal when any other part is wrong.
 // The package has no goroutine, clock, socket or file.
 package rotation
 
 import (
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
-	"github.com/zamora-pay/zanzibar/internal/producer/gate"
-	"github.com/zamora-pay/zanzibar/internal/producer/pacer"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/acceptor"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/catchup"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/election"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/finality"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/forkchoice"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/leadership"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/loggate"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/ranking"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/recovery"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/sealtimer"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/startup"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/timing"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/wallclock"
-	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 )
 
-// The types of the parts that the owner stores or reports.
+// The types of the parts that the owner stores, supplies or reports.
 type (
-	Role       = election.Role
-	State      = acceptor.State
-	Votes      = acceptor.Votes
-	Checkpoint = acceptor.Checkpoint
-	VoteNote   = recovery.VoteNote
+	Role        = election.Role
+	State       = acceptor.State
+	Votes       = acceptor.Votes
+	Checkpoint  = acceptor.Checkpoint
+	VoteNote    = recovery.VoteNote
+	LogEvidence = loggate.Evidence
 )
 
 // The roles.
@@ -64,7 +67,7 @@ const (
 	RoleSolo     = election.RoleSolo
 )
 
-// Reasons why ConfirmDisk refuses.
+// Reasons why Disk.ConfirmDisk refuses.
 var (
 	ErrAlreadyVoter = recovery.ErrAlreadyVoter
 	ErrFlaggedDisk  = recovery.ErrFlaggedDisk
@@ -96,7 +99,7 @@ type Options struct {
 	State          State
 	// StoredFinal is the newest seal that the producer knew to be final. Tree may lack it.
 	StoredFinal chain.Position
-	// VoteNote is the last result of GetVoteNote in an earlier process, or nil.
+	// VoteNote is the last result of Disk.GetVoteNote in an earlier process, or nil.
 	VoteNote *VoteNote
 	// RequiredFinalBlock is the final block that Tree must reach before the producer votes.
 	// It is 0 unless the stored entries do not connect to Tree.
@@ -109,6 +112,16 @@ type Options struct {
 
 // Machine is one producer's part in the rotation.
 type Machine struct {
+	// The owner uses these parts directly. None of their methods votes.
+	SealTimer *sealtimer.Timer
+	Ranker    *ranking.Ranker
+	Gate      *loggate.Gate
+	Clocks    wallclock.Clocks
+	// These are finality, peers and recovery.
+	Finality Finality
+	Links    Links
+	Disk     Disk
+
 	genesis     *chain.Genesis
 	members     membership.Configuration
 	timeouts    *timing.Timeouts
@@ -127,31 +140,13 @@ type Machine struct {
 	barrier  leadership.Barrier
 	lease    leadership.Lease
 	finality finality.Tracker
-	soloTips forkchoice.SoloTips
+	head     *forkchoice.Head
 	catchUp  catchup.Monitor
-	clocks   wallclock.Clocks
-	pacer    pacer.Pacer
-	watchdog *watchdog.Watchdog
-	fitness  fitness.Monitor
-	lag      replicationLag
-	relays   relayDetector
-	startup  startup
+	startup  startup.Wait
 
-	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
-	head, lastSeal *chain.Entry
-	// lastSealDeadline is the watchdog's deadline just before this producer wrote lastSeal, or 0 if it adopted it.
-	lastSealDeadline monotime.Time
-	// contestedBlock is the greatest result of findContestedBlock.
-	contestedBlock uint64
-	// nearQuorumAt is when the round trip to a quorum was last below DistantRoundTrip, or unknown.
-	nearQuorumAt monotime.Time
-	// yieldedAt is when the gate last returned gate.Yield.
-	yieldedAt      monotime.Time
-	steppedAt      monotime.Time
-	diskLatency    time.Duration
-	isResigned     bool
-	leaderPriority uint8
-	verdictCounts  [gate.VerdictCount]uint64
+	// hadRecoveryFlag is the recovery flag as it was loaded.
+	hadRecoveryFlag bool
+	diskLatency     time.Duration
 }
 
 // New returns the machine of a starting producer.
@@ -160,53 +155,45 @@ func New(now monotime.Time, options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, members: members, timeouts: timeouts, index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), steppedAt: now, nearQuorumAt: now,
+		incarnation: options.Random.Uint64(), hadRecoveryFlag: options.State.NeedsRecovery,
 
+		Gate:     loggate.New(members, options.Index, timeouts),
 		acceptor: acceptor.New(options.State),
 		commits:  leadership.NewCommits(members, options.Index),
 		barrier:  leadership.NewBarrier(members, options.Index),
 		lease:    leadership.NewLease(members, options.Index),
 		finality: finality.New(options.Tree, options.StoredFinal, options.State.Promised),
-		soloTips: forkchoice.NewSoloTips(options.Tree),
-		watchdog: watchdog.New(now, options.Genesis, members.GetRank(options.Index)),
-		fitness:  fitness.New(now, timeouts.Interval),
-		relays:   newRelayDetector(now, timeouts),
-		startup:  newStartup(now, timeouts, options.LoadDuration, options.State.NeedsRecovery),
 	}
 	m.peers = tracker.New(members, m.index, timeouts, m.random)
+	m.Finality = &m.finality
+	m.Links = m.peers
+	m.Ranker = ranking.New(now, m.peers, timeouts, m.logger)
+	m.startup = startup.New(now, m.peers, timeouts, options.LoadDuration)
 	m.election = election.New(now, m.peers, m.acceptor, timeouts, m.logRole)
 	m.catchUp = catchup.New(m.tree, m.peers, timeouts)
 	m.recovery = recovery.New(now, recovery.Options{
 		Members: members, Index: m.index, Acceptor: m.acceptor, Tree: m.tree, VoteNote: options.VoteNote,
 		RequiredFinalBlock: options.RequiredFinalBlock, Timeout: timeouts.Interval, Logger: m.logger,
 	})
+	m.Disk = m.recovery
 	m.restoreChain(now, &options)
 	return m
 }
 
 func (m *Machine) restoreChain(now monotime.Time, options *Options) {
-	for _, entry := range options.Entries {
-		m.soloTips.Record(entry)
-	}
-	// No second clock is known yet, so no solo chain is judged by its date.
-	m.head = m.soloTips.SelectParent(m.tree.Best(), math.MaxUint64)
-	m.lastSeal = m.tree.GetLastSeal(m.head)
-	m.clocks = wallclock.New(m.members, m.startup.startedAt, m.lastSeal.Seal().Header.Time)
-
-	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
-	pacerConfig := pacer.Config{Interval: m.timeouts.Interval, MaxScheduleSlip: m.timeouts.MaxScheduleSlip}
-	m.pacer = pacer.New(pacerConfig, m.lastSeal.Block, m.startup.listenUntil-m.timeouts.Interval)
-	m.pacer.RecordHeight(options.GreatestHeight, now)
-	m.watchdog.RecordStoredHeight(options.GreatestHeight)
+	adoptSeal := func(now monotime.Time, height uint64) { m.SealTimer.AdoptSeal(now, height) }
+	m.head = forkchoice.NewHead(m.tree, options.Entries, m.index, &m.Clocks, adoptSeal)
+	m.Clocks = wallclock.New(m.members, m.startup.GetStartTime(), m.head.LastSeal().Seal().Header.Time)
+	m.SealTimer = sealtimer.New(now, sealtimer.Options{
+		Genesis: m.genesis, Peers: m.peers, Timeouts: m.timeouts, IsBehind: m.finality.IsBehind,
+		Height: m.head.LastSeal().Block, DueAt: m.startup.GetEndTime(), GreatestHeight: options.GreatestHeight,
+	})
 	if m.tree.Final().Block == 0 && options.State == (State{DiskVersions: options.State.DiskVersions}) {
-		m.startup.beginNewChain(now)
+		m.startup.BeginNewChain(now)
 	}
 }
 
 func (m *Machine) logRole(role Role, reason string) {
 	m.logger.Info("role changed",
-		"role", role, "reason", reason, "promised", m.acceptor.Promised(), "head", m.head.Position())
+		"role", role, "reason", reason, "promised", m.acceptor.Promised(), "head", m.head.Tip().Position())
 }
-
-// Resign makes the producer hand over, and never lead again unless it is alone.
-func (m *Machine) Resign() { m.isResigned = true }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/startup"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -67,10 +68,10 @@ func TestAckOfADiskThatWasReplacedSinceCommitsNothing(t *testing.T) {
 	c.corruptStatus = func(status *wire.PeerStatus) { status.DiskVersions[1] = 9 }
 	c.producers[2].isDiskHung = false
 	c.run(10 * tickDuration)
-	require.EqualValues(t, 1, leader.KnownFinal().Block)
+	require.EqualValues(t, 1, leader.Finality.Final().Block)
 	c.producers[3].isDiskHung = false
 	c.run(10 * tickDuration)
-	require.EqualValues(t, 2, leader.KnownFinal().Block)
+	require.EqualValues(t, 2, leader.Finality.Final().Block)
 }
 
 func TestFollowerKeepsASoloChainUntilItHasTheLeadersOpen(t *testing.T) {
@@ -120,8 +121,8 @@ func TestLostBlockDoesNotBecomeFinalInANewGeneration(t *testing.T) {
 		p := c.producers[2]
 		lost := p.receiveSoloChain(2).Position()
 		p.ObservePositions(lost, lost)
-		p.ObserveGatewayFinal(lost)
-		require.Nil(t, p.GetNewFinal(), name)
+		p.Finality.ObserveGatewayFinal(lost)
+		require.Nil(t, p.Finality.FindNewFinal(), name)
 	}
 }
 
@@ -162,7 +163,10 @@ func TestMinorityThatStartsLateHasOneSoloLeader(t *testing.T) {
 	minority := c.producers[:2]
 	for _, p := range minority {
 		p.start()
-		p.startup.startedAt -= time.Second
+		// The load took 1 s, and the wait for the peers still lasts an interval.
+		timeouts := *p.timeouts
+		timeouts.MinListenDuration = timeouts.Interval
+		p.startup = startup.New(c.now, p.peers, &timeouts, time.Second)
 	}
 	c.run(1500 * time.Millisecond)
 	require.ElementsMatch(t, []Role{RoleSolo, RoleFollower}, []Role{minority[0].Role(), minority[1].Role()})

@@ -11,32 +11,28 @@ import (
 // successor. So the leader announces the handover, the gateways send such payments to the successor, and that keeps
 // them until it leads. A plan that fails costs those payments a trip, and nothing else.
 
-// HasDistantQuorum reports whether every recent round trip to a quorum was long, as on a busy machine only some are.
-func (m *Machine) HasDistantQuorum(now monotime.Time) bool {
-	return now-m.nearQuorumAt > m.timeouts.MaxStatusDelay
-}
-
 // getCutoffTime returns the time from which this leader leaves new payments to its next block.
 func (m *Machine) getCutoffTime(now monotime.Time) monotime.Time {
-	if !m.HasDistantQuorum(now) {
-		return m.GetSealTime()
+	if !m.Ranker.HasDistantQuorum(now) {
+		return m.SealTimer.GetSealTime()
 	}
-	return m.GetSealTime() - m.timeouts.SealCutoff
+	return m.SealTimer.GetSealTime() - m.timeouts.SealCutoff
 }
 
 // IsPastCutoff reports whether this quorum leader should sequence no new payment before its seal.
 func (m *Machine) IsPastCutoff(now monotime.Time) bool {
 	// Payments do not wait for a seal that is late, and may be waiting for a commit itself.
-	isSealNear := (m.GetSealTime() - now).Abs() <= m.timeouts.SealCutoff
-	return m.Role() == RoleLeader && isSealNear && m.getCutoffTime(now) < m.GetSealTime()
+	isSealNear := (m.SealTimer.GetSealTime() - now).Abs() <= m.timeouts.SealCutoff
+	return m.Role() == RoleLeader && isSealNear && m.getCutoffTime(now) < m.SealTimer.GetSealTime()
 }
 
 // PlanHandover returns the handover to a distant peer that handOverAtTurnEnd would make after the next seal.
 func (m *Machine) PlanHandover(now monotime.Time) wire.PlannedHandover {
-	if m.Role() != RoleLeader || m.isNewHeightOverdue(now) {
+	if m.Role() != RoleLeader || m.SealTimer.IsNewHeightOverdue(now) {
 		return wire.PlannedHandover{}
 	}
-	successor := m.findSuccessor(now, m.members.GetTurnOwner(m.lastSeal.Block+2, m.genesis.TurnLength))
+	turnOwner := m.members.GetTurnOwner(m.head.LastSeal().Block+2, m.genesis.TurnLength)
+	successor := m.Ranker.FindSuccessor(now, m.getLeaderTip(), turnOwner)
 	if successor == nil || successor.Link.GetNetRoundTrip() < m.timeouts.DistantRoundTrip {
 		return wire.PlannedHandover{}
 	}

@@ -1,11 +1,7 @@
 package rotation
 
 import (
-	"time"
-
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/gate"
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -14,13 +10,7 @@ import (
 func (m *Machine) Role() Role { return m.election.Role() }
 
 // Head returns the tip that the producer writes or follows.
-func (m *Machine) Head() *chain.Entry { return m.head }
-
-// Committed returns the newest position known to be committed.
-func (m *Machine) Committed() chain.Position { return m.finality.Committed() }
-
-// KnownFinal returns the newest seal known to be final, which the tree may lack.
-func (m *Machine) KnownFinal() chain.Position { return m.finality.Final() }
+func (m *Machine) Head() *chain.Entry { return m.head.Tip() }
 
 // Incarnation returns the random number of this start.
 func (m *Machine) Incarnation() uint64 { return m.incarnation }
@@ -30,18 +20,6 @@ func (m *Machine) IsVoter() bool { return m.acceptor.IsVoter() }
 
 // State returns the state in memory.
 func (m *Machine) State() State { return m.acceptor.Current().State }
-
-// GetSealAge returns the estimated time since the height of the newest seal in the chain of Head was first sealed.
-func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.pacer.GetSealedTime() }
-
-// GetSealTime returns when the next seal is due.
-func (m *Machine) GetSealTime() monotime.Time { return m.pacer.GetDueTime() }
-
-// GetRepeatTime returns when a quorum leader may seal the next height that another chain has sealed already.
-func (m *Machine) GetRepeatTime() monotime.Time { return m.pacer.GetRepeatTime() }
-
-// VerdictCounts returns how often the gate gave each verdict.
-func (m *Machine) VerdictCounts() [gate.VerdictCount]uint64 { return m.verdictCounts }
 
 // GetLeader returns the producer that leads or is about to, and the peer to reach it through. Both are
 // this producer if it leads, and wire.NoProducer if it can reach no leader.
@@ -69,25 +47,8 @@ func (m *Machine) NeedsLog(now monotime.Time) bool {
 	}
 	_, source := m.election.FindStreamSource(now)
 	isLeaderSilent := now-m.election.GetLeaderSeenTime() > m.timeouts.PeerAckTimeout
-	isDeadlineNear := m.watchdog.GetDeadline()-now < m.timeouts.DeadlineFetchLead
+	isDeadlineNear := m.SealTimer.GetDeadline()-now < m.timeouts.DeadlineFetchLead
 	return isLeaderSilent || isDeadlineNear || (source != nil && !source.Status.HearsReceiver)
-}
-
-// IsConnectedToQuorum reports whether statuses pass in both directions to enough peers for a quorum.
-func (m *Machine) IsConnectedToQuorum(now monotime.Time) bool {
-	return m.peers.HasQuorum(func(p *tracker.Peer) bool { return m.peers.IsConnected(now, p) })
-}
-
-// IsPeerConnected reports whether statuses pass in both directions between this producer and the peer.
-func (m *Machine) IsPeerConnected(now monotime.Time, index uint8) bool {
-	p := m.peers.Get(index)
-	return p != nil && m.peers.IsConnected(now, p)
-}
-
-// IsPeerSubscribed reports whether the peer has asked this producer to relay its leader's stream.
-func (m *Machine) IsPeerSubscribed(now monotime.Time, index uint8) bool {
-	p := m.peers.Get(index)
-	return p != nil && m.peers.IsReachable(now, p) && p.Status.Subscribe
 }
 
 // GetMissing returns a position that the peer holds and that this producer needs, if there is one.
@@ -96,17 +57,5 @@ func (m *Machine) GetMissing(now monotime.Time, index uint8) (chain.Position, bo
 	if !m.peers.IsReachable(now, p) || m.hasRecentQuorumAck(now) {
 		return chain.Position{}, false
 	}
-	isMissing := func(position chain.Position) bool {
-		return m.tree.Lacks(position) && position != m.acceptor.Accepted()
-	}
-	if leader := m.election.FindLiveLeader(now); leader != nil {
-		return p.Status.Head, leader == p && isMissing(p.Status.Head)
-	}
-	// A peer whose head conflicts with the final seal has nothing to offer until it has moved.
-	isHeadAbandoned := p.Status.LeadingSolo && p.Status.Final.Block < m.tree.Final().Block &&
-		now-m.catchUp.GetProgressTime(p) > m.timeouts.CopyTimeout
-	if !isHeadAbandoned && isMissing(p.Status.Head) {
-		return p.Status.Head, true
-	}
-	return p.Status.Accepted, isMissing(p.Status.Accepted)
+	return m.catchUp.FindMissing(now, p, m.election.FindLiveLeader(now), m.acceptor.Accepted())
 }

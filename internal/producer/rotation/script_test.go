@@ -83,7 +83,7 @@ func (c *testCluster) describe() string {
 		if !p.IsVoter() {
 			output.WriteString(" recovering")
 		}
-		if p.lastSeal.Seal().Header.Time > startUnixTime+3600 {
+		if p.head.LastSeal().Seal().Header.Time > startUnixTime+3600 {
 			output.WriteString(" dated-ahead")
 		}
 		output.WriteString("\n")

@@ -1,6 +1,8 @@
 package rotation
 
 import (
+	"time"
+
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
@@ -21,7 +23,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	}
 	m.ObservePositions(status.Committed, status.Final)
 	m.recovery.ObserveSentVotes(Votes{Promised: status.SeenPromise, Accepted: status.SeenAck})
-	m.recordProof(now, watchdog.Proof{Height: status.ProvenHeight, At: monotime.Time(status.ProvenClock)})
+	m.SealTimer.RecordProof(now, watchdog.Proof{Height: status.ProvenHeight, At: monotime.Time(status.ProvenClock)})
 
 	switch m.peers.HandleStatus(now, p, status) {
 	case tracker.Ignored:
@@ -29,7 +31,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	case tracker.Restarted:
 		m.commits.Forget(sender)
 	}
-	m.clocks.ObservePeer(now, sender, status.UnixTime)
+	m.Clocks.ObservePeer(now, sender, status.UnixTime)
 	// The leader's tip may have arrived while this producer could not vote.
 	if tip := m.tree.Get(status.Head.Hash); tip != nil && tip.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {
 		m.accept(tip)
@@ -79,16 +81,11 @@ func (m *Machine) countVotes(now monotime.Time, p *tracker.Peer) {
 // ObserveHeartbeat records a heartbeat with a verified author, from any source and of any age.
 func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	provenAt := monotime.Time(heartbeat.Proof.ProducerClocks[m.index])
-	m.recordProof(now, watchdog.Proof{Height: heartbeat.Proof.Height, At: provenAt})
+	m.SealTimer.RecordProof(now, watchdog.Proof{Height: heartbeat.Proof.Height, At: provenAt})
 	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	if heartbeat.Producer == m.index && heartbeat.Live {
 		m.recovery.ObserveSentVotes(Votes{Promised: heartbeat.Epoch, Accepted: heartbeat.Committed})
 	}
-}
-
-// ObserveProbe records a probe from sender, which is a gateway, a peer that relays it, or an embedded gateway.
-func (m *Machine) ObserveProbe(now monotime.Time, sender wire.Address, probe *wire.Probe) {
-	m.relays.observeProbe(now, sender, probe)
 }
 
 // SendStatuses sends each peer a status if its contents changed or the status period has passed.
@@ -96,14 +93,19 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	status := wire.PeerStatus{
 		Incarnation:  m.incarnation,
 		BarrierRound: m.barrier.Advance(now, m.timeouts.StatusPeriod),
-		UnixTime:     m.clocks.GetOwnTime(),
+		UnixTime:     m.Clocks.GetOwnTime(),
+		Head:         m.head.Tip().Position(),
+		HeadSeal:     m.head.LastSeal().Position(),
+		Committed:    m.finality.Committed(),
+		Final:        m.finality.Final(),
 	}
 	m.fillVotes(&status)
 	m.fillElection(now, &status)
-	m.fillProgress(now, &status)
+	m.Ranker.FillStatus(now, &status)
+	m.SealTimer.FillStatus(now, &status)
 	relay := m.election.FindRelay(now)
 	for _, p := range m.peers.List() {
-		status.ProvenClock = p.TranslateProof(m.watchdog.GetProof())
+		status.ProvenClock = p.TranslateProof(m.SealTimer.GetProof())
 		status.StoredDiskVersion = m.acceptor.Durable().DiskVersions[p.Index]
 		status.Subscribe = p == relay
 		m.peers.SendStatus(now, p, &status, sender)
@@ -141,27 +143,8 @@ func (m *Machine) fillElection(now monotime.Time, status *wire.PeerStatus) {
 	} else if leader := m.election.FindLiveLeader(now); leader != nil {
 		status.Leader = leader.Index
 	}
-	status.Resigned = m.isResigned
-	status.Fitness = m.GetFitness()
-	status.IsOverloaded = m.fitness.IsOverloaded()
-	status.LeaderPriority = m.leaderPriority
 	status.NextHandover = m.PlanHandover(now)
-	status.QuorumRoundTrip = monotime.ToMicroseconds(m.getQuorumRoundTrip(now))
-	status.Delay = monotime.ToMicroseconds(m.fitness.GetReportedDelay())
 	status.DiskLatency = monotime.ToMicroseconds(m.diskLatency)
-}
-
-func (m *Machine) fillProgress(now monotime.Time, status *wire.PeerStatus) {
-	status.Head = m.head.Position()
-	status.Committed = m.finality.Committed()
-	status.Final = m.finality.Final()
-	status.HeadSeal = m.lastSeal.Position()
-	status.SealAge = monotime.ToMicroseconds(m.GetSealAge(now))
-	status.IsSealTimed = m.pacer.IsTimed()
-	status.ProvenHeight = m.watchdog.GetProof().Height
-	greatestHeight, greatestAge := m.pacer.GetGreatestHeight(now)
-	status.GreatestHeight = greatestHeight
-	status.GreatestAge = monotime.ToMicroseconds(greatestAge)
 }
 
 // FillHeartbeat sets the fields of heartbeat that the rotation decides.
@@ -175,13 +158,16 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	}
 	heartbeat.Solo = m.Role() != RoleFollower && !heartbeat.Live
 	heartbeat.Takeover = m.election.Takeover()
-	heartbeat.Tip = m.head.Position()
-	heartbeat.TipIsSeal = m.head.Kind == chain.KindSeal
+	heartbeat.Tip = m.head.Tip().Position()
+	heartbeat.TipIsSeal = m.head.Tip().Kind == chain.KindSeal
 	heartbeat.Committed = m.finality.Committed()
 	heartbeat.Final = m.finality.Final()
 	sealed, unstoredCount := m.getShownSeal(now)
 	heartbeat.Sealed = sealed.Position()
 	heartbeat.UnstoredCount = unstoredCount
-	timeToNextSeal := max(0, m.getEarliestSealTime(now)-now)
-	heartbeat.SealAge = monotime.ToMicroseconds(max(m.GetSealAge(now), m.timeouts.Interval-timeToNextSeal))
+	var timeToNextSeal time.Duration
+	if m.Role() == RoleLeader {
+		timeToNextSeal = max(0, m.SealTimer.GetEarliestSealTime(now)-now)
+	}
+	heartbeat.SealAge = monotime.ToMicroseconds(max(m.SealTimer.GetSealAge(now), m.timeouts.Interval-timeToNextSeal))
 }

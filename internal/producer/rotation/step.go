@@ -5,11 +5,9 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/gate"
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
-	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/loggate"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/ranking"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
-	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // ActionKind is the kind of entry that the owner must write.
@@ -40,33 +38,19 @@ type Action struct {
 	MinHeight uint64
 }
 
-// LogEvidence is what the background reader of the log knows. The zero value means "nothing".
-type LogEvidence struct {
-	// IsFresh is set if a majority of the brokers signed a recent nonce.
-	IsFresh bool
-	// Heartbeats holds each producer's newest heartbeat in the log, or nil, and SentAt its local date.
-	Heartbeats [membership.IndexLimit]*wire.Heartbeat
-	SentAt     [membership.IndexLimit]monotime.Time
-	// Tip is the greatest quorum entry that a broker has reported recently, or the zero position.
-	Tip chain.Position
-	// Proofs holds the newest proof of a published seal in each producer's heartbeats.
-	Proofs [membership.IndexLimit]watchdog.Proof
-}
-
 // Step advances the machine to now. The owner calls it after it has passed in all pending input.
 func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *LogEvidence) Action {
 	m.diskLatency = diskLatency
 	m.peers.ObserveOwnDisk(diskLatency)
-	m.detectPause(now)
 	m.updateStartup(now)
 	for producer := range m.members.All() {
-		m.recordProof(now, evidence.Proofs[producer])
+		m.SealTimer.RecordProof(now, evidence.Proofs[producer])
 	}
 	m.catchUp.ObserveLogTip(now, evidence.Tip)
 	if !m.isUp() {
-		m.watchdog.Restart(now)
+		m.SealTimer.RestartDeadline(now)
 	}
-	if m.watchdog.IsExpired(now) {
+	if m.SealTimer.IsExpired(now) {
 		return m.sealAtDeadline(now)
 	}
 
@@ -74,7 +58,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if !m.IsVoter() {
 		m.stepRecovery(now)
 	}
-	if m.IsVoter() && !m.startup.isListening(now) {
+	if m.IsVoter() && !m.startup.IsListening(now) {
 		m.finality.RecordVote(m.election.AnswerProposals(now, m.isCopying(now)))
 	}
 	if m.Role() == RoleLeader {
@@ -95,12 +79,12 @@ func (m *Machine) stepWithoutQuorumEpoch(now monotime.Time, evidence *LogEvidenc
 	if m.Role() == RoleFollower {
 		m.followHead(now, hasLiveLeader)
 	}
-	m.observeSealTimes(now)
+	m.SealTimer.ObserveSealTimes(now)
 	if m.mustSealNewHeight(now) {
-		greatestHeight, _ := m.pacer.GetGreatestHeight(now)
-		return m.sealAsFollower(m.head, greatestHeight+1, "the deadline for a new height passed")
+		greatestHeight, _ := m.SealTimer.FindExpiredHeight(now)
+		return m.sealAsFollower(m.head.Tip(), greatestHeight+1, "the deadline for a new height passed")
 	}
-	if m.startup.isListening(now) {
+	if m.startup.IsListening(now) {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
 		m.election.PostponeTakeover(now - m.timeouts.TakeoverTimeout)
 		return Action{}
@@ -120,89 +104,50 @@ func (m *Machine) stepWithoutQuorumEpoch(now monotime.Time, evidence *LogEvidenc
 	case !m.isSoloDue(now):
 		return Action{}
 	}
-	verdict := m.evaluateGate(now, evidence)
-	if verdict == gate.Yield || now-m.yieldedAt < m.timeouts.YieldDuration {
+	if m.evaluateGate(now, evidence) == gate.Yield || m.Gate.HasRecentlyYielded(now) {
 		return Action{}
 	}
 	return m.openSolo(now, "no quorum in time")
 }
 
-// detectPause handles a step that comes long after the last. After an interval, the other producers have
+// updateStartup also handles a step that comes long after the last. After an interval, the other producers have
 // sealed without this one, so it must not resume its epoch or form a quorum before it has heard them.
-func (m *Machine) detectPause(now monotime.Time) {
-	duration := now - m.steppedAt
-	m.steppedAt = now
-	if duration > m.timeouts.MinPauseDuration {
-		m.watchdog.RecordPause(now)
-	}
-	if duration > m.timeouts.Interval {
-		m.logger.Warn("process was paused", "duration", duration)
-		m.election.Withdraw("the process was paused")
-		m.startup.resume(now)
-	}
-}
-
 func (m *Machine) updateStartup(now monotime.Time) {
-	hasAnsweredSinceResume := func(p *tracker.Peer) bool {
-		return p.HasAnswered() && monotime.Time(p.Status.EchoClock) >= m.startup.resumedAt
+	elapsed, isResumed := m.startup.RecordStep(now)
+	if elapsed > m.timeouts.MinPauseDuration {
+		m.SealTimer.RecordPause(now)
 	}
-	if m.startup.isListening(now) && m.peers.HasAll(hasAnsweredSinceResume) {
-		m.startup.stopListening(now)
+	if isResumed {
+		m.logger.Warn("process was paused", "duration", elapsed)
+		m.election.Withdraw("the process was paused")
 	}
-	if m.startup.isNewChain {
+	if m.startup.IsNewChain() {
 		// The first block is timed from the end of the wait.
-		m.pacer.SetAssumedTime(now)
-		m.startup.updateNewChain(now, m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.finality.Final().Block > 0)
+		m.SealTimer.SetAssumedTime(now)
+		hasEntry := m.tree.Best().Sequence > 0 || m.head.Tip().Sequence > 0 || m.finality.Final().Block > 0
+		m.startup.UpdateNewChain(now, hasEntry)
 	}
 }
 
-// observeGreatestHeights passes the greatest height in each peer's last status, of any age, to the pacer. Only a quorum
-// leader calls it, because a solo leader that matched a peer's longer chain would not yield to it.
-func (m *Machine) observeGreatestHeights() {
-	for _, p := range m.peers.List() {
-		if p.Status != nil {
-			sealedAt := p.GetStatusTime() - monotime.FromMicroseconds(p.Status.GreatestAge)
-			m.pacer.RecordHeight(p.Status.GreatestHeight, sealedAt)
-		}
-	}
-}
-
-// observeSealTimes passes the peers' times of their last seals to the pacer.
-func (m *Machine) observeSealTimes(now monotime.Time) {
-	for _, p := range m.peers.List() {
-		if !m.peers.IsReachable(now, p) || !p.HasAnswered() {
-			continue
-		}
-		sealedAt := p.GetStatusTime() - monotime.FromMicroseconds(p.Status.SealAge)
-		if p.Status.IsSealTimed {
-			m.pacer.RecordReport(p.Status.HeadSeal.Block, sealedAt, m.peers.Detector.EstimateTransit(&p.Link))
-		} else {
-			m.pacer.RecordAssumption(p.Status.HeadSeal.Block, sealedAt)
-		}
-	}
-}
-
-// evaluateGate asks whether the log shows another producer to which this one must yield.
 func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Verdict {
-	view := gate.View{IsFresh: evidence.IsFresh}
-	for producer := range m.members.Peers(m.index) {
-		heartbeat := evidence.Heartbeats[producer]
-		if heartbeat == nil || (!heartbeat.Live && !heartbeat.Solo) {
-			continue
-		}
-		view.HasClaim = true
-		age := now - evidence.SentAt[producer]
-		isOnSchedule := m.timeouts.IsOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge) + age)
-		if heartbeat.Preconfirming && age < m.timeouts.TakeoverTimeout && isOnSchedule {
-			leadsCurrentEpoch := heartbeat.Live && heartbeat.Epoch >= m.acceptor.Accepted().Epoch
-			view.IsAdvancing = true
-			view.IsPreferred = view.IsPreferred || leadsCurrentEpoch || m.isSoloChainPreferred(now, producer)
-		}
-	}
-	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentQuorumAck(now), View: view})
-	m.verdictCounts[verdict]++
-	if verdict == gate.Yield {
-		m.yieldedAt = now
-	}
-	return verdict
+	return m.Gate.Evaluate(now, evidence, loggate.Producer{
+		HasRecentQuorumAck: m.hasRecentQuorumAck(now), AcceptedEpoch: m.acceptor.Accepted().Epoch,
+		IsSoloChainPreferred: m.head.IsSoloChainPreferred,
+	})
+}
+
+// ObserveDelay updates the producer's fitness to lead. delay is the age of the owner's oldest unfinished work.
+// The owner calls it before Step.
+func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
+	m.Ranker.Observe(now, &ranking.Sample{
+		Delay: delay, Role: m.Role(), IsVoter: m.IsVoter(), Promised: m.acceptor.Promised(),
+		PaymentCount: uint64(max(m.tree.Final().Count, m.head.Tip().Count)),
+		Committed:    m.finality.Committed(), Stored: m.acceptor.Durable().Accepted,
+	})
+}
+
+// ApplySchedule takes the maximum round trip and this producer's leader priority from the settings of block.
+func (m *Machine) ApplySchedule(schedule chain.Schedule, block uint64) {
+	m.timeouts.ApplySchedule(schedule, block)
+	m.Ranker.SetLeaderPriority(schedule.GetLeaderPriority(m.index, block))
 }

@@ -12,27 +12,21 @@ import (
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
 	m.catchUp.RecordEntry(now)
 	if entry.Kind == chain.KindSeal {
-		m.pacer.RecordHeight(entry.Block, now)
+		m.SealTimer.RecordReceivedSeal(now, entry.Block)
 	}
-	m.soloTips.Record(entry)
+	m.head.RecordReceivedEntry(entry)
 	m.accept(entry)
 }
 
 // HandleOwnEntry records an entry that this leader wrote, connected and queued for the disk.
 func (m *Machine) HandleOwnEntry(now monotime.Time, entry *chain.Entry) {
-	m.head = entry
-	if entry.Kind == chain.KindOpen {
-		m.setHead(now, entry)
-	}
-	m.soloTips.Record(entry)
+	m.head.RecordOwnEntry(now, entry)
 	if !entry.Solo {
 		m.acceptor.RecordOwnTip(entry.Position())
 		m.accept(entry)
 	}
 	if entry.Kind == chain.KindSeal {
-		m.lastSeal = entry
-		m.lastSealDeadline = m.watchdog.GetDeadline()
-		m.pacer.RecordOwnSeal(now, entry.Block)
+		m.SealTimer.RecordOwnSeal(now, entry.Block)
 		m.handOverAtTurnEnd(now)
 	}
 }
@@ -46,7 +40,7 @@ func (m *Machine) accept(entry *chain.Entry) {
 		invariant.Fail("producer %d accepts %s, which is not connected to the final seal %s",
 			m.index, entry.Position(), m.tree.Final().Position())
 	}
-	m.election.LeaveEpochsBelow(m.steppedAt, entry.Epoch)
+	m.election.LeaveEpochsBelow(m.startup.GetStepTime(), entry.Epoch)
 	m.acceptor.Accept(entry)
 	m.finality.RecordVote(entry.Epoch)
 }
@@ -62,10 +56,10 @@ func (m *Machine) NeedsWrite() bool { return m.acceptor.NeedsWrite() }
 // TakeCheckpoint returns the state for a write that includes every entry handled so far.
 func (m *Machine) TakeCheckpoint() Checkpoint {
 	var solo chain.Position
-	if m.head.Solo && m.head != m.tree.Final() {
-		solo = m.head.Position()
+	if m.head.Tip().Solo && m.head.Tip() != m.tree.Final() {
+		solo = m.head.Tip().Position()
 	}
-	return m.acceptor.TakeCheckpoint(m.head.Position(), solo)
+	return m.acceptor.TakeCheckpoint(m.head.Tip().Position(), solo)
 }
 
 // HandleDurable records that checkpoint is on disk.
@@ -74,21 +68,6 @@ func (m *Machine) HandleDurable(checkpoint Checkpoint) {
 	m.recovery.HandleDurable()
 	m.updateCommitted()
 }
-
-// GetVoteNote returns the note for the time in which writing is the newest checkpoint passed to the disk.
-// It returns false if the stored note must stay.
-func (m *Machine) GetVoteNote(writing *Checkpoint) (VoteNote, bool) {
-	return m.recovery.GetVoteNote(writing)
-}
-
-// IsDiskCurrent reports whether the disk is known to hold every vote that the producer has sent.
-func (m *Machine) IsDiskCurrent() bool { return m.recovery.IsDiskCurrent() }
-
-// NeedsDiskConfirmation reports whether the producer has waited in vain for an answer that ConfirmDisk would replace.
-func (m *Machine) NeedsDiskConfirmation() bool { return m.recovery.NeedsDiskConfirmation() }
-
-// ConfirmDisk takes an operator's word that the disk is current, so that the answers of a quorum end this recovery.
-func (m *Machine) ConfirmDisk() error { return m.recovery.ConfirmDisk() }
 
 func (m *Machine) stepRecovery(now monotime.Time) {
 	answers := make([]recovery.Answer, 0, membership.MaxSize)
@@ -102,7 +81,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 			})
 		}
 	}
-	adopted, isDone := m.recovery.Step(now, answers, m.startup.isListening(now))
+	adopted, isDone := m.recovery.Step(now, answers, m.startup.IsListening(now))
 	if !isDone {
 		return
 	}

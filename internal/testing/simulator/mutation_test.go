@@ -100,7 +100,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "the watchdog never expires",
-		patches: []patch{{"producer/watchdog/watchdog.go", "return now >= w.deadline", "return false"}, {"producer/rotation/deadline.go", "return m.watchdog.GetDeadline()", "return 1 << 62"}, disableHeightDeadline},
+		patches: []patch{{"producer/watchdog/watchdog.go", "return now >= w.deadline", "return false"}, {"producer/rotation/sealtimer/deadline.go", "return t.watchdog.GetDeadline()", "return 1 << 62"}, disableHeightDeadline},
 		test:    "TestWatchdogSealsWhileAnElectionHangs", check: CheckCadence,
 	},
 	{
@@ -207,7 +207,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a seal is shown only once it is on disk",
-		patches: []patch{{"producer/rotation/visibility.go", "return seal, seal.Block - min(stored.Block, seal.Block)", "return stored, 0"}},
+		patches: []patch{{"producer/rotation/forkchoice/head.go", "return seal, seal.Block - min(stored.Block, seal.Block)", "return stored, 0"}},
 		test:    "TestSoloProducerWithAHungDisk", check: CheckCadence,
 	},
 	{

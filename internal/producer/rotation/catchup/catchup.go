@@ -4,6 +4,7 @@ package catchup
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/election"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/timing"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -70,9 +71,9 @@ func (m *Monitor) IsCopying(now monotime.Time, headBlock uint64, knownFinal chai
 func (m *Monitor) isCopyingFrom(now monotime.Time, p *tracker.Peer, headBlock uint64) bool {
 	if m.HasLongerSoloChain(p, headBlock) {
 		// Whole blocks are in transit, and the peer's statuses wait behind them, so the timeout is one interval.
-		return now-min(p.Link.GetLastArrival(), m.GetProgressTime(p)) < m.timeouts.Interval
+		return now-min(p.Link.GetLastArrival(), m.getProgressTime(p)) < m.timeouts.Interval
 	}
-	return m.peers.IsReachable(now, p) && now-m.GetProgressTime(p) < m.timeouts.CopyTimeout &&
+	return m.peers.IsReachable(now, p) && now-m.getProgressTime(p) < m.timeouts.CopyTimeout &&
 		(m.tree.Lacks(p.Status.Solo) || m.lacksFinalBlocks(p.Status.Final))
 }
 
@@ -81,12 +82,45 @@ func (m *Monitor) lacksFinalBlocks(final chain.Position) bool {
 	return final.Block > m.tree.Final().Block+1 && m.tree.Lacks(final)
 }
 
-// GetProgressTime returns when a copy from p last advanced or became possible.
-func (m *Monitor) GetProgressTime(p *tracker.Peer) monotime.Time {
+// getProgressTime returns when a copy from p last advanced or became possible.
+func (m *Monitor) getProgressTime(p *tracker.Peer) monotime.Time {
 	return max(m.receivedAt, p.Link.GetReachableSince())
 }
 
 // HasLongerSoloChain reports whether p can supply a solo chain that is more than a block ahead of headBlock.
 func (m *Monitor) HasLongerSoloChain(p *tracker.Peer, headBlock uint64) bool {
 	return p.Status != nil && p.Status.HearsReceiver && p.Status.Solo.Block > headBlock+1 && m.tree.Lacks(p.Status.Solo)
+}
+
+// IsFetchingSoloTips reports whether a candidate still waits for the solo tip of a peer that has promised its proposal.
+// Several minorities may each have one, and the open would abandon those that the tree lacks. Of three members, the one
+// promiser's tip is fetched before the proposal.
+func (m *Monitor) IsFetchingSoloTips(now monotime.Time, proposal election.Proposal) bool {
+	isTimedOut := now-proposal.At >= m.timeouts.CopyTimeout
+	if !m.peers.Members().ToleratesSeveralFailures() || proposal.IsHandover || isTimedOut {
+		return false
+	}
+	return m.peers.HasAny(func(p *tracker.Peer) bool {
+		return m.peers.IsResponsiveVoter(now, p) && p.Status.Promise == proposal.Epoch && m.tree.Lacks(p.Status.Solo)
+	})
+}
+
+// FindMissing returns a position that p, a reachable peer, holds and that this producer needs, if there is one.
+// leader is the live leader or nil, and accepted is this producer's accepted tip.
+func (m *Monitor) FindMissing(
+	now monotime.Time, p, leader *tracker.Peer, accepted chain.Position,
+) (chain.Position, bool) {
+	isMissing := func(position chain.Position) bool {
+		return m.tree.Lacks(position) && position != accepted
+	}
+	if leader != nil {
+		return p.Status.Head, leader == p && isMissing(p.Status.Head)
+	}
+	// A peer whose head conflicts with the final seal has nothing to offer until it has moved.
+	isHeadAbandoned := p.Status.LeadingSolo && p.Status.Final.Block < m.tree.Final().Block &&
+		now-m.getProgressTime(p) > m.timeouts.CopyTimeout
+	if !isHeadAbandoned && isMissing(p.Status.Head) {
+		return p.Status.Head, true
+	}
+	return p.Status.Accepted, isMissing(p.Status.Accepted)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/election"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker/trackertest"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -55,4 +56,30 @@ func TestLongerSoloChainOfAPeerIsAwaitedForAnInterval(t *testing.T) {
 	require.True(t, m.IsCopying(almostOver, 3, chain.Position{}))
 	require.False(t, m.IsCopying(almostOver, 4, chain.Position{}), "that chain is only one block ahead")
 	require.False(t, m.IsCopying(almostOver+1, 3, chain.Position{}))
+}
+
+func TestOnlyTheLiveLeaderSuppliesItsEntries(t *testing.T) {
+	m, peers := newMonitor()
+	lacked := newLackedPosition(1)
+	peers.Answer(1, func(status *wire.PeerStatus) { status.Head = lacked })
+	missing, isMissing := m.FindMissing(peers.Now, peers.Get(1), nil, chain.Position{})
+	require.True(t, isMissing)
+	require.Equal(t, lacked, missing)
+	_, isMissing = m.FindMissing(peers.Now, peers.Get(1), peers.Get(2), chain.Position{})
+	require.False(t, isMissing)
+}
+
+func TestOnlyACandidateOfFiveWaitsForTheSoloTipOfAPromiser(t *testing.T) {
+	for memberCount, expected := range map[int]bool{3: false, 5: true} {
+		peers := trackertest.New(memberCount)
+		m := New(entrytree.NewRooted(chain.NewDefaultGenesis().BuildSeal()), peers.Tracker, peers.Timeouts)
+		proposal := election.Proposal{Epoch: 7, At: peers.Now}
+		peers.Answer(1, func(status *wire.PeerStatus) {
+			status.Promise = proposal.Epoch
+			status.Solo = newLackedPosition(1)
+		})
+		require.Equal(t, expected, m.IsFetchingSoloTips(peers.Now, proposal), "%d members", memberCount)
+		proposal.At -= peers.Timeouts.CopyTimeout
+		require.False(t, m.IsFetchingSoloTips(peers.Now, proposal), "%d members", memberCount)
+	}
 }

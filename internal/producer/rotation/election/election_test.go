@@ -267,37 +267,3 @@ func TestTakeoverOrderOfFive(t *testing.T) {
 	e.LeadSolo(1, "test")
 	require.Equal(t, 3, e.getTakeoverIndex(e.Now, 0, fitRank), "the last leader comes last")
 }
-
-func TestSuccession(t *testing.T) {
-	e, tip := newTestElection(3), Tip{Epoch: 3, Block: 8}
-	follow := func(peer uint8, ackedBlock uint64, fitness wire.Fitness, priority uint8) {
-		e.Answer(peer, func(status *wire.PeerStatus) {
-			status.Leader = 0
-			status.Ack = chain.Position{Epoch: tip.Epoch, Block: ackedBlock}
-			status.Fitness = fitness
-			status.LeaderPriority = priority
-		})
-	}
-	findSuccessor := func(ownRank tracker.Rank, first uint8) *tracker.Peer {
-		getRank := func(p *tracker.Peer) tracker.Rank { return tracker.GetRank(p.Status) }
-		return e.FindSuccessor(e.Now, tip, first, ownRank, getRank)
-	}
-	follow(1, 6, wire.FitnessFit, 0)
-	follow(2, 7, wire.FitnessFit, 0)
-	require.Equal(t, e.Get(2), findSuccessor(fitRank, 1), "producer 1 is two blocks behind")
-	require.Nil(t, findSuccessor(fitRank, 0), "the turn continues")
-
-	follow(2, 7, wire.FitnessProbation, 0)
-	require.Nil(t, findSuccessor(fitRank, 1))
-	require.Nil(t, findSuccessor(probationRank, 0), "an unfit leader does not hand over early to an equal peer")
-	require.Equal(t, e.Get(2), findSuccessor(tracker.NewRank(false, wire.FitnessSlow, 0), 0), "a slow leader does")
-	follow(2, 7, wire.FitnessSlow, 0)
-	require.Equal(t, e.Get(2), findSuccessor(tracker.NewRank(true, wire.FitnessFit, 9), 0), "a resigned leader does")
-
-	follow(1, 8, wire.FitnessFit, 0)
-	follow(2, 8, wire.FitnessFit, 1)
-	require.Equal(t, e.Get(2), findSuccessor(fitRank, 0), "the lead returns to the greatest priority at once")
-	require.Nil(t, findSuccessor(tracker.NewRank(false, wire.FitnessFit, 2), 1), "a lower priority gets no turn")
-	follow(2, 8, wire.FitnessProbation, chain.MaxLeaderPriority)
-	require.Equal(t, e.Get(1), findSuccessor(fitRank, 1), "fitness counts before priority")
-}

@@ -24,6 +24,12 @@ func extendChain(tree *entrytree.Tree, parent *chain.Entry, producer uint8, lett
 			header.Solo = true
 		}
 		parent = &chain.Entry{EntryHeader: header, Hash: sha256.Sum256(fmt.Append(nil, header))}
+		if letter == 's' {
+			genesis := chain.NewDefaultGenesis()
+			parameters := &chain.SealParameters{Genesis: genesis, Parent: genesis.BuildSeal().Seal()}
+			parameters.Roots.State = parameters.Parent.State
+			parent = chain.NewSeal(header, parameters, chain.NullSigner{})
+		}
 		tree.Insert(parent)
 	}
 	return parent

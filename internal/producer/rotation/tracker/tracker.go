@@ -226,3 +226,20 @@ func (t *Tracker) HasSlowOwnDisk(now monotime.Time) bool {
 func (t *Tracker) isMuchSlower(latency, otherLatency time.Duration) bool {
 	return latency > t.timeouts.SlowDisk && otherLatency < t.timeouts.SlowDisk/2
 }
+
+// IsConnectedToQuorum reports whether statuses pass in both directions to enough peers for a quorum.
+func (t *Tracker) IsConnectedToQuorum(now monotime.Time) bool {
+	return t.HasQuorum(func(p *Peer) bool { return t.IsConnected(now, p) })
+}
+
+// IsPeerConnected reports whether statuses pass in both directions between this producer and the peer.
+func (t *Tracker) IsPeerConnected(now monotime.Time, index uint8) bool {
+	p := t.Get(index)
+	return p != nil && t.IsConnected(now, p)
+}
+
+// IsPeerSubscribed reports whether the peer has asked this producer to relay its leader's stream.
+func (t *Tracker) IsPeerSubscribed(now monotime.Time, index uint8) bool {
+	p := t.Get(index)
+	return p != nil && t.IsReachable(now, p) && p.Status.Subscribe
+}

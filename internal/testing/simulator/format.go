@@ -32,6 +32,8 @@ func formatMessage(message wire.Message) string {
 		return "Append " + formatEntry(message.Entry)
 	case *wire.FetchResult:
 		return fmt.Sprintf("FetchResult %d with %d entries", message.ID, len(message.Entries))
+	case *wire.Excerpts:
+		return "Excerpts of " + formatMessage(message.Expand())
 	case *wire.Submit:
 		text := "Submit from " + message.Origin.String()
 		for _, submission := range message.Payments {

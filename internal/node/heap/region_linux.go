@@ -23,9 +23,9 @@ const (
 	minRegionBytes = 2 << 30
 	maxRegionBytes = 8 << 30
 	hugePageBytes  = 2 << 20
-	// populatePeriod is the time between two comparisons of the mapped pages with the heap's goal.
+	// populatePeriod is the time between two comparisons of the mapped pages with the heap's size.
 	populatePeriod = 250 * time.Millisecond
-	// maxMarginBytes bounds the pages that are mapped past the goal, which a few large requests would otherwise inflate.
+	// maxMarginBytes bounds the pages that are mapped ahead of the heap, which a few large requests would otherwise inflate.
 	maxMarginBytes = 256 << 20
 	// strictOvercommit is the value of vm.overcommit_memory at which unused address space counts as memory.
 	strictOvercommit = "2"
@@ -95,32 +95,63 @@ func getReservableBytes() uint64 {
 	return system.Totalram * uint64(system.Unit)
 }
 
-// getNeededBytes returns how much of the region to map. The margin past goalBytes covers the growth until the next
-// comparison, given that the last period allocated allocatedBytes.
-func (r Region) getNeededBytes(goalBytes, allocatedBytes uint64) uintptr {
-	return min(uintptr(goalBytes+min(2*allocatedBytes, maxMarginBytes)), r.byteCount)
+// usage is a reading of the runtime's statistics.
+type usage struct {
+	// usedBytes is what the runtime has mapped, and goalBytes the size at which its next collection ends.
+	usedBytes, goalBytes uint64
+	// allocatedBytes counts from the start of the process.
+	allocatedBytes uint64
 }
 
-// Populate keeps the pages mapped that the heap will reach before its next collection, until ctx ends.
+func readUsage() usage {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	metrics.Read(samples)
+	current := usage{goalBytes: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64()}
+	for _, sample := range samples[2:] {
+		current.usedBytes += sample.Value.Uint64()
+	}
+	return current
+}
+
+// LimitPeakBytes returns the part of peakBytes that the region can map. So a rate that is too high for the machine
+// takes at most a quarter of its memory, or 2 GiB.
+func (r Region) LimitPeakBytes(peakBytes uint64) uint64 { return min(peakBytes, uint64(r.byteCount)) }
+
+// computeNeededBytes returns the size that the heap may reach before the reading after current.
+//
+// The goal alone is no estimate. It is a multiple of the live heap by a percentage that was chosen for the previous
+// collection, and so may be several times what the heap will ever use.
+func computeNeededBytes(previous, current usage) uint64 {
+	marginBytes := min(2*(current.allocatedBytes-previous.allocatedBytes), maxMarginBytes)
+	return min(current.goalBytes, current.usedBytes+minHeadroomBytes) + marginBytes
+}
+
+// Populate maps the first peakBytes of the region, and then the pages that the heap is about to use, until ctx ends.
 // Its error says why it cannot, which costs only latency.
-func (r Region) Populate(ctx context.Context) error {
-	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+func (r Region) Populate(ctx context.Context, peakBytes uint64) error {
 	ticker := time.NewTicker(populatePeriod)
 	defer ticker.Stop()
-	metrics.Read(samples)
+	previous := readUsage()
 	for populatedBytes := uintptr(0); r.byteCount > 0; {
-		allocatedBytes := samples[1].Value.Uint64()
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		metrics.Read(samples)
-		neededBytes := r.getNeededBytes(samples[0].Value.Uint64(), samples[1].Value.Uint64()-allocatedBytes)
+		current := readUsage()
+		neededBytes := min(uintptr(max(peakBytes, computeNeededBytes(previous, current))), r.byteCount)
+		neededBytes &^= hugePageBytes - 1
+		previous = current
 		// The runtime may unmap what lies above a goal that has fallen.
-		for populatedBytes = min(populatedBytes, neededBytes&^(hugePageBytes-1)); populatedBytes+hugePageBytes <= neededBytes; populatedBytes += hugePageBytes {
+		populatedBytes = min(populatedBytes, neededBytes)
+		for ; populatedBytes < neededBytes && ctx.Err() == nil; populatedBytes += hugePageBytes {
 			// The call changes no contents. Each is short, because it blocks other changes of the address space.
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+populatedBytes, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 && errno != unix.EINTR {
+			_, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+populatedBytes, hugePageBytes, unix.MADV_POPULATE_WRITE)
+			if errno != 0 && errno != unix.EINTR {
 				return fmt.Errorf("madvise(MADV_POPULATE_WRITE), which needs Linux 5.14: %w", errno)
 			}
 		}

@@ -29,15 +29,32 @@ func TestHeapGrowsIntoThePopulatedRegion(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go region.Populate(ctx) //nolint:errcheck // The page shows the result.
+	go region.Populate(ctx, 0) //nolint:errcheck // The page shows the result.
 	// Nothing has accessed this page, and the heap's goal lies beyond it.
-	page := address + uintptr(len(retained))/2
+	waitUntilMapped(t, address+uintptr(len(retained))/2)
+	require.EqualValues(t, 1, retained[0])
+}
+
+func waitUntilMapped(t *testing.T, page uintptr) {
 	require.Eventually(t, func() bool {
 		var residency byte
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, page, 1, uintptr(unsafe.Pointer(&residency)))
 		return errno == 0 && residency&1 == 1
 	}, time.Minute, 10*time.Millisecond)
-	require.EqualValues(t, 1, retained[0])
+}
+
+func TestPeakIsMappedWithoutALoad(t *testing.T) {
+	const peakBytes = 256 << 20
+	region := Reserve()
+	if region.byteCount == 0 {
+		t.Skip("the machine has no spare address space")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- region.Populate(ctx, peakBytes) }()
+	waitUntilMapped(t, region.start+peakBytes-hugePageBytes)
+	cancel()
+	require.NoError(t, <-ended)
 }
 
 func TestReserveTouchesNoPage(t *testing.T) {
@@ -60,17 +77,29 @@ func TestSmallContainerGetsNoRegion(t *testing.T) {
 	require.Zero(t, reserve(func() (uint64, error) { return minRegionBytes, nil }))
 }
 
-func TestBurstOfAllocationsMapsOnlyTheMarginPastTheGoal(t *testing.T) {
-	const goalBytes = 64 << 20
-	region := Region{byteCount: minRegionBytes}
-	require.EqualValues(t, goalBytes+2<<20, region.getNeededBytes(goalBytes, 1<<20))
-	require.EqualValues(t, goalBytes+256<<20, region.getNeededBytes(goalBytes, minRegionBytes))
+func TestMappedPagesFollowTheHeap(t *testing.T) {
+	for name, testCase := range map[string]struct{ usedMiB, goalMiB, allocatedMiB, expectedMiB uint64 }{
+		"a steady rate":                  {60, 64, 1, 66},
+		"a burst of allocations":         {60, 64, 2048, 64 + 256},
+		"a goal from a stale percentage": {60, 500, 1, 60 + 32 + 2},
+		"a goal that has fallen":         {500, 64, 0, 64},
+	} {
+		current := usage{
+			usedBytes: testCase.usedMiB << 20, goalBytes: testCase.goalMiB << 20, allocatedBytes: testCase.allocatedMiB << 20,
+		}
+		require.Equal(t, testCase.expectedMiB<<20, computeNeededBytes(usage{}, current), name)
+	}
+}
+
+func TestPeakIsLimitedToTheRegion(t *testing.T) {
+	require.EqualValues(t, minRegionBytes, Region{byteCount: minRegionBytes}.LimitPeakBytes(1<<40))
+	require.Zero(t, Region{}.LimitPeakBytes(1<<20))
 }
 
 func TestUnreadableContainerLimitGivesNoRegion(t *testing.T) {
 	region := reserve(func() (uint64, error) { return 0, fs.ErrPermission })
 	require.Zero(t, region.byteCount)
-	require.ErrorIs(t, region.Populate(t.Context()), fs.ErrPermission)
+	require.ErrorIs(t, region.Populate(t.Context(), 0), fs.ErrPermission)
 }
 
 func TestRegionGrowsWithTheMemory(t *testing.T) {

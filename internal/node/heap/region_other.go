@@ -10,5 +10,8 @@ type Region struct{}
 // Reserve returns an empty region.
 func Reserve() Region { return Region{} }
 
+// LimitPeakBytes returns 0.
+func (Region) LimitPeakBytes(uint64) uint64 { return 0 }
+
 // Populate returns at once.
-func (Region) Populate(context.Context) error { return nil }
+func (Region) Populate(context.Context, uint64) error { return nil }

@@ -15,7 +15,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/node/eventloop"
-	"github.com/zamora-pay/zanzibar/internal/node/heap"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -106,21 +105,10 @@ func runProcess(
 	return err
 }
 
-// reserveHeap runs once, although Run may start a node again.
-// A second reservation would lie past the heap that is in use.
-var reserveHeap = sync.OnceValue(heap.Reserve)
-
 func (p *Process) start(startRole func(*Process) error) error {
-	// Only the roles that hold the chain have a large heap.
-	if p.ID.Role.ServesWallets() {
-		region := reserveHeap()
-		p.RunTask(func() {
-			if err := region.Populate(p.Context); err != nil {
-				p.Logger.Warn("a growing heap will add latency", "error", err)
-			}
-		})
+	if err := p.startHeapTasks(); err != nil {
+		return err
 	}
-	p.RunTask(func() { heap.PaceCollector(p.Context) })
 	if p.TokenVerifier != nil {
 		p.RunTask(func() { p.TokenVerifier.WatchKeys(p.Context, p.Logger) })
 	}

@@ -1,8 +1,10 @@
 package access
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -39,6 +41,25 @@ func (c *claims) UnmarshalJSON(encoded []byte) error {
 		Addresses: used.Addresses, IsOperator: used.IsOperator,
 	}
 	return err
+}
+
+// parseSignedSegments returns the "alg" and the claims of a token without its signature. It replaces
+// parser.ParseUnverified, which scans each segment three times and builds a map of the header.
+func parseSignedSegments(parser *jwt.Parser, signed string) (algorithm string, parsed *claims, _ error) {
+	headerSegment, claimsSegment, _ := strings.Cut(signed, ".")
+	encodedHeader, headerError := parser.DecodeSegment(headerSegment)
+	encodedClaims, claimsError := parser.DecodeSegment(claimsSegment)
+	if err := cmp.Or(headerError, claimsError); err != nil {
+		return "", nil, err
+	}
+	var header struct {
+		Algorithm string `json:"alg"`
+	}
+	if err := json.Unmarshal(encodedHeader, &header); err != nil {
+		return "", nil, err
+	}
+	parsed = new(claims)
+	return header.Algorithm, parsed, parsed.UnmarshalJSON(encodedClaims)
 }
 
 func (c *claims) validateScope() error {

@@ -145,9 +145,8 @@ func (v *Verifier) verifySignature(token string) (*claims, *verificationKey, err
 		if !key.hasSigned(token[:dotIndex], signature) {
 			continue
 		}
-		parsed := new(claims)
-		envelope, _, err := parser.ParseUnverified(token, parsed)
-		if err != nil || envelope.Method != key.method {
+		algorithm, parsed, err := parseSignedSegments(parser, token[:dotIndex])
+		if err != nil || algorithm != key.method.Alg() {
 			return nil, nil, errors.New(
 				`expected a JWT with its key's "alg", whose claims have the right types, with valid "addresses"`)
 		}

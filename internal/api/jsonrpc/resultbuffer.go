@@ -14,7 +14,8 @@ var resultBuffers [resultClassCount]sync.Pool
 func getResultClass(byteCount int) int { return bits.Len(uint(max(byteCount-1, 0) / batchResultBytes)) }
 
 // GetResultBuffer returns an empty slice with room for expectedBytes, to which the caller may append the result of this
-// call. Call it once. The server reuses its memory once the response is written, so the caller must keep no part of it.
+// call. The server reuses the memory of the last such slice once the response is written, so the caller must keep no
+// part of it.
 func (c *Call) GetResultBuffer(expectedBytes int) []byte {
 	class := getResultClass(expectedBytes)
 	if class >= resultClassCount {

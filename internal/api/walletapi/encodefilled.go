@@ -11,11 +11,11 @@ import (
 // filledBytes is the typical size of the result of eth_fillTransaction without calldata.
 const filledBytes = 640
 
-// encodeFilled returns the result of eth_fillTransaction for an unsigned transaction with a receiver. Its tx has the
+// appendFilled appends the result of eth_fillTransaction for an unsigned transaction with a receiver. Its tx has the
 // members of Transaction.MarshalJSON, which takes several times as long and omits the chainId of a legacy transaction.
-func encodeFilled(raw []byte, transaction *types.Transaction, chainID uint64) ([]byte, error) {
+func appendFilled(buffer, raw []byte, transaction *types.Transaction, chainID uint64) ([]byte, error) {
 	hash := chain.ComputeKeccak(raw)
-	buffer := appendData(make([]byte, 0, filledBytes+4*len(transaction.Data())), `{"raw":`, raw)
+	buffer = appendData(buffer, `{"raw":`, raw)
 	buffer = appendQuantity(buffer, `,"tx":{"type":`, uint64(transaction.Type()))
 	buffer = appendQuantity(buffer, `,"chainId":`, chainID)
 	buffer = appendQuantity(buffer, `,"nonce":`, transaction.Nonce())

@@ -32,7 +32,7 @@ func TestFilledTransactionHasTheMembersOfGoEthereum(t *testing.T) {
 		expected, err := json.Marshal(map[string]any{"raw": hexutil.Bytes(raw), "tx": members})
 		require.NoError(t, err)
 
-		actual, err := encodeFilled(raw, transaction, chainID)
+		actual, err := appendFilled(nil, raw, transaction, chainID)
 		require.NoError(t, err)
 		require.JSONEq(t, string(expected), string(actual))
 	}

@@ -14,16 +14,21 @@ func encodePreconfirmation(call *jsonrpc.Call, preconfirmation *proof.Preconfirm
 	if preconfirmation.Transfers != nil || len(preconfirmation.ConfigChanges) > 0 {
 		return marshalInComputeSlot(call, preconfirmation)
 	}
-	return encodePlainPreconfirmation(preconfirmation), nil
+	buffer := call.GetResultBuffer(estimatePreconfirmationBytes(preconfirmation))
+	return appendPlainPreconfirmation(buffer, preconfirmation), nil
 }
 
-// encodePlainPreconfirmation is json.Marshal for a proof without Transfers and ConfigChanges.
-func encodePlainPreconfirmation(p *proof.Preconfirmation) []byte {
+func estimatePreconfirmationBytes(p *proof.Preconfirmation) int {
 	byteCount := (2 + len(p.BrokerAcks)) * statementBytes
 	for _, path := range p.Paths {
 		byteCount += len(path.Siblings) * quotedHashBytes
 	}
-	buffer := appendQuantity(make([]byte, 0, byteCount), `{"version":`, uint64(p.Version))
+	return byteCount
+}
+
+// appendPlainPreconfirmation is json.Marshal for a proof without Transfers and ConfigChanges.
+func appendPlainPreconfirmation(buffer []byte, p *proof.Preconfirmation) []byte {
+	buffer = appendQuantity(buffer, `{"version":`, uint64(p.Version))
 	buffer = appendData(buffer, `,"transactionHash":`, p.TransactionHash[:])
 	buffer = appendQuantity(buffer, `,"blockNumber":`, uint64(p.BlockNumber))
 	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(p.TransactionIndex))

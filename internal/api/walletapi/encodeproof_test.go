@@ -30,6 +30,6 @@ func TestPlainPreconfirmationIsEncodedAsByMarshal(t *testing.T) {
 		}
 		expected, err := json.Marshal(&preconfirmation)
 		require.NoError(t, err)
-		require.Equal(t, string(expected), string(encodePlainPreconfirmation(&preconfirmation)))
+		require.Equal(t, string(expected), string(appendPlainPreconfirmation(nil, &preconfirmation)))
 	}
 }

@@ -56,7 +56,8 @@ func (a *api) fillTransaction(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeFilled(raw, transaction, a.genesis.ChainID)
+	buffer := call.GetResultBuffer(filledBytes + 4*len(transaction.Data()))
+	return appendFilled(buffer, raw, transaction, a.genesis.ChainID)
 }
 
 func (a *api) parseFillParams(call *jsonrpc.Call) (*callArguments, fillArguments, error) {

@@ -153,7 +153,9 @@ func (t *table) loadBuckets(keys []Key) (sum uint64) {
 // Prefetch loads what IterateCandidates will read for each of hashes into the processor's cache.
 func (x *Index) Prefetch(hashes []common.Hash) {
 	var keys [prefetchCount]Key
-	for chunk := range slices.Chunk(hashes, prefetchCount) {
+	// slices.Chunk would move the caller's array to the heap.
+	for first := 0; first < len(hashes); first += prefetchCount {
+		chunk := hashes[first:min(first+prefetchCount, len(hashes))]
 		for offset := range chunk {
 			keys[offset] = NewKey(chunk[offset][:])
 		}

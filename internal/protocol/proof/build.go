@@ -182,7 +182,9 @@ func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Pr
 		owner := producers.GetEpochOwner(certificate.Prefix.Position.Epoch)
 		preconfirmation.Producer = OptionalIndex{Index: hexutil.Uint64(owner), IsSet: true}
 	}
-	for _, ack := range certificate.Acks {
+	preconfirmation.BrokerAcks = slices.Grow(preconfirmation.BrokerAcks, len(certificate.Acks))
+	for index := range certificate.Acks {
+		ack := &certificate.Acks[index]
 		preconfirmation.BrokerAcks = append(preconfirmation.BrokerAcks,
 			BrokerAck{Broker: hexutil.Uint64(ack.Broker), Statement: newStatement(ack.Prefix, ack.Signature)})
 	}

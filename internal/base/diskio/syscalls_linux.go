@@ -65,3 +65,16 @@ var unreadableErrnos = []syscall.Errno{
 func Allocate(file *os.File, size int64) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), 0, 0, size))
 }
+
+// isOpenElsewhere reports whether any process has opened or mapped file separately. The kernel grants a write lease only
+// if none has.
+func isOpenElsewhere(file *os.File) (bool, error) {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	if errors.Is(err, unix.EAGAIN) {
+		return true, nil
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	}
+	return false, os.NewSyscallError("fcntl", err)
+}

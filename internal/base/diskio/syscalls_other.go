@@ -26,3 +26,6 @@ func isLikelyCached(*os.File, int64) bool { return true }
 func dropCache(*os.File, int64, int64) {}
 
 var unreadableErrnos = []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ}
+
+// isOpenElsewhere returns errors.ErrUnsupported, because there are no leases.
+func isOpenElsewhere(*os.File) (bool, error) { return false, errors.ErrUnsupported }

@@ -162,7 +162,8 @@ func (b *Blocks) Prune(floor uint64) error {
 
 func removeFiles(directory string, names []string) error {
 	for _, name := range names {
-		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := diskio.RemoveGradually(filepath.Join(directory, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

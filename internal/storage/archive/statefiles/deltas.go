@@ -69,7 +69,7 @@ func (s *Files) pruneDeltas(isKept func(deltaFile) bool) {
 	for _, delta := range s.listDeltas() {
 		if delta.height > s.GetSnapshotHeight() && isKept(delta) {
 			byteCount += delta.byteCount
-		} else if err := os.Remove(s.getDeltaPath(delta)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		} else if err := diskio.RemoveGradually(s.getDeltaPath(delta)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.options.Logger.Warn("delta is not deleted", "error", err)
 		}
 	}

@@ -73,7 +73,7 @@ func (s *snapshotSet) refresh() error {
 	expiredCount := max(0, len(files)-s.keptCount)
 	s.files.Store(new(files[expiredCount:]))
 	for _, expired := range files[:expiredCount] {
-		err = errors.Join(err, os.Remove(s.getPath(expired.height)))
+		err = errors.Join(err, diskio.RemoveGradually(s.getPath(expired.height)))
 	}
 	return err
 }

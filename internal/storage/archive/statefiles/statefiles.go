@@ -59,6 +59,10 @@ const (
 	// snapshotBytesPerCost postpones the snapshot of a large ledger, so that snapshots write at most
 	// about as many bytes as blocks do.
 	snapshotBytesPerCost = 128
+	// A busy chain postpones a snapshot until it stands for minSnapshotBlockCount blocks, but not beyond
+	// maxPostponedSnapshotCost, whose replay takes about 1.3 s.
+	minSnapshotBlockCount    = 30
+	maxPostponedSnapshotCost = 4 * DefaultMinSnapshotCost
 )
 
 // Options configures the files of one node.
@@ -205,6 +209,14 @@ func (s *Files) getSnapshotDueCost() int64 {
 	return max(s.options.MinSnapshotCost, s.getStateBytes()/snapshotBytesPerCost)
 }
 
+// getPostponedSnapshotCost returns the replay cost below which no snapshot is due at the present load.
+func (s *Files) getPostponedSnapshotCost() int64 {
+	if s.options.MinSnapshotCost != DefaultMinSnapshotCost {
+		return 0
+	}
+	return min(maxPostponedSnapshotCost, minSnapshotBlockCount*s.recentBlockCost.Load())
+}
+
 func (s *Files) applyJitter(dueCost int64) int64 {
 	return dueCost - int64(s.snapshotJitter*float64(dueCost))
 }
@@ -212,7 +224,7 @@ func (s *Files) applyJitter(dueCost int64) int64 {
 // SaveSnapshotIfDue saves one if the replay would take too long, or would stop at a missing block, or if the deltas
 // take too much space.
 func (s *Files) SaveSnapshotIfDue(ctx context.Context, source archiveapi.SnapshotSource) error {
-	isReplayLong := s.replayCost.Load() >= s.applyJitter(s.getSnapshotDueCost())
+	isReplayLong := s.replayCost.Load() >= s.applyJitter(max(s.getSnapshotDueCost(), s.getPostponedSnapshotCost()))
 	hasGap := s.Height.Load() > s.DurableHeight()
 	if isReplayLong || hasGap || 2*s.deltaBytes.Load() >= s.getDeltaBudget() {
 		return s.SaveSnapshot(ctx, source)

@@ -315,7 +315,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 			return nil
 		})
 	}
-	for _, lane := range history.MergeLanes {
+	for _, lane := range history.ListStaggeredMergeLanes(int(s.options.ProducerIndex)) {
 		group.Go(func() error {
 			s.state.RepeatTask(
 				groupCtx,

@@ -17,6 +17,18 @@ type MergeLane struct {
 // MergeLanes leave room for those files, and for the check of a pruned match, so that a lookup reads at most 20 pages.
 var MergeLanes = []MergeLane{{11, 0.4}, {14, 0.7}, {15, 0.9}, {16, 1}}
 
+// firstLaneShareOffsets has, by producer, what it adds to the loadShare of its first lane. At 300,000 payments a second
+// a tenth is about 5 s, and a merge takes 3 s.
+var firstLaneShareOffsets = []float64{0, 0.1, -0.1, 0.2, -0.2}
+
+// ListStaggeredMergeLanes returns the MergeLanes of one producer. All producers get the same files at the same time, so
+// with equal lanes the merges of a busy chain would slow every member of a quorum at once.
+func ListStaggeredMergeLanes(producerIndex int) []MergeLane {
+	lanes := slices.Clone(MergeLanes)
+	lanes[0].loadShare += firstLaneShareOffsets[producerIndex%len(firstLaneShareOffsets)]
+	return lanes
+}
+
 func (l MergeLane) getMaxPageCount(load *Load) int {
 	return l.idlePageCount + int(l.loadShare*float64(load.countExtraPages()))
 }

@@ -25,6 +25,7 @@ const (
 type growthModel struct {
 	itemsPerBlock   int64
 	retentionBlocks uint64
+	producerIndex   int
 	load            *Load
 	// runs holds the main index and the pruned one.
 	runs   [2][]*run
@@ -90,6 +91,7 @@ func (m *growthModel) runThrough(lastBlock uint64) {
 	for second := range int64(60) {
 		m.load.recordBlock(time.Unix(second, 0), 0, int(m.itemsPerBlock*itemBytes))
 	}
+	lanes := ListStaggeredMergeLanes(m.producerIndex)
 	random := rand.New(rand.NewPCG(1, 0))
 	blocksPerFlush := uint64(min(maxMemoryRuns, (maxMemoryItems+m.itemsPerBlock-1)/m.itemsPerBlock))
 	for first := uint64(1); first < lastBlock; first += blocksPerFlush {
@@ -98,7 +100,7 @@ func (m *growthModel) runThrough(lastBlock uint64) {
 			floor = height - m.retentionBlocks + 1
 		}
 		runLanes := func() {
-			for _, lane := range MergeLanes {
+			for _, lane := range lanes {
 				m.runLane(lane, float64(height), floor)
 			}
 		}
@@ -149,6 +151,24 @@ func TestLookupReadsFewPagesAtEveryMomentOfYears(t *testing.T) {
 			}
 			require.LessOrEqual(t, model.worstPageCount, maxPageCount)
 		})
+	}
+}
+
+func TestProducersStartMergesApartAndAllKeepUp(t *testing.T) {
+	t.Parallel()
+	var pageLimits []int
+	for producerIndex := range firstLaneShareOffsets {
+		model := growthModel{itemsPerBlock: itemsPerTransfer * 500_000, producerIndex: producerIndex}
+		model.runThrough(secondsPerDay)
+		t.Logf("producer %d: at worst %d pages; merges rewrite an item %.1f times",
+			producerIndex, model.worstPageCount, float64(model.mergedCount)/float64(model.flushedCount))
+		require.LessOrEqual(t, model.worstPageCount, 4*maxLookupPages)
+		pageLimits = append(pageLimits, ListStaggeredMergeLanes(producerIndex)[0].getMaxPageCount(model.load))
+	}
+	slices.Sort(pageLimits)
+	const pagesPerFile = 2
+	for index := 1; index < len(pageLimits); index++ {
+		require.GreaterOrEqual(t, pageLimits[index]-pageLimits[index-1], 2*pagesPerFile)
 	}
 }
 

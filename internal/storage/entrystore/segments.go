@@ -18,6 +18,10 @@ const (
 	minSpareCount = 3
 	// maxSpareCount bounds the trimmed segments that are kept for reuse.
 	maxSpareCount = 8
+	// maxBusySpareCount replaces it at a high write rate, where one Trim may release the segments of a whole turn.
+	maxBusySpareCount = 20
+	// removedBytesPerSecond paces deletions, because the discard of freed blocks stalls every write of the disk.
+	removedBytesPerSecond = 400 << 20
 	// zeroChunkBytes and zeroChunkPause pace the zeroing of a new segment at under 64 MB/s.
 	zeroChunkBytes = 128 << 10
 	zeroChunkPause = 2 * time.Millisecond
@@ -106,11 +110,16 @@ func (s *Store) replenishSpares() error {
 		s.mu.Unlock()
 
 		var err error
+		isReusable := trimmed != nil && trimmed.isIntact && trimmed.size == s.options.SegmentBytes
 		switch {
-		case trimmed != nil && trimmed.isIntact && trimmed.size == s.options.SegmentBytes && spareCount < maxSpareCount:
+		case isReusable && spareCount < s.getMaxSpareCount():
 			err = s.addSpare(trimmed, 0)
 		case trimmed != nil:
 			err = os.Remove(s.getSegmentPath(trimmed.number))
+			if err == nil && spareCount >= minSpareCount {
+				// The loop ends with ctx.
+				_ = ctxtime.Sleep(s.ctx, time.Duration(float64(trimmed.size)/removedBytesPerSecond*float64(time.Second)))
+			}
 		case spareCount < minSpareCount:
 			err = s.addSpare(nil, zeroChunkPause)
 		default:
@@ -121,6 +130,13 @@ func (s *Store) replenishSpares() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) getMaxSpareCount() int {
+	if s.isWriteRateHigh.Load() {
+		return maxBusySpareCount
+	}
+	return maxSpareCount
 }
 
 // addSpare durably creates the next segment, from the file of recycled or, if that is nil, from zeros.

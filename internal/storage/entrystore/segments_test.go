@@ -35,3 +35,19 @@ func TestSlowWriterGetsZeroedSegments(t *testing.T) {
 	require.True(t, store.advanceSegment())
 	require.False(t, store.isWriteRateHigh.Load())
 }
+
+func TestBusyStoreKeepsMoreTrimmedSegments(t *testing.T) {
+	for isWriteRateHigh, expectedCount := range map[bool]int{false: maxSpareCount, true: maxBusySpareCount} {
+		directory := t.TempDir()
+		store, _ := openStore(t, directory, getTestOptions())
+		for len(listSegments(t, directory)) < maxBusySpareCount+2*minSpareCount {
+			require.NoError(t, store.Write([]*chain.Entry{newEntry(1, 7000)}, nil))
+			waitForSpares(t, store)
+		}
+		store.isWriteRateHigh.Store(isWriteRateHigh)
+		store.releaseSegments(len(store.writer.completed))
+		waitForSpares(t, store)
+		require.NoError(t, store.Close())
+		require.Len(t, listSegments(t, directory), expectedCount+1, "the spares and the segment in use")
+	}
+}

@@ -62,16 +62,20 @@ func (c *syntheticChain) sendPeakBlocks(templates []*chain.Payment, blocks chan<
 		}
 	}()
 	for batches := range prepared {
-		block, parameters := new(chain.Block), &chain.SealParameters{Genesis: c.genesis, Parent: c.head.Seal()}
-		var accumulator chain.Accumulator
-		for _, batch := range batches {
-			c.head = chain.NewBatch(chain.NewChildHeader(c.head, chain.KindBatch), batch, &accumulator, chain.NullSigner{})
-			block.Entries = append(block.Entries, c.head)
-		}
-		c.head = chain.NewSeal(chain.NewChildHeader(c.head, chain.KindSeal), parameters, chain.NullSigner{})
-		block.Entries = append(block.Entries, c.head)
-		blocks <- block
+		blocks <- c.buildPeakBlock(batches)
 	}
+}
+
+func (c *syntheticChain) buildPeakBlock(batches [][]*chain.Payment) *chain.Block {
+	block, parameters := new(chain.Block), &chain.SealParameters{Genesis: c.genesis, Parent: c.head.Seal()}
+	var accumulator chain.Accumulator
+	for _, batch := range batches {
+		c.head = chain.NewBatch(chain.NewChildHeader(c.head, chain.KindBatch), batch, &accumulator, chain.NullSigner{})
+		block.Entries = append(block.Entries, c.head)
+	}
+	c.head = chain.NewSeal(chain.NewChildHeader(c.head, chain.KindSeal), parameters, chain.NullSigner{})
+	block.Entries = append(block.Entries, c.head)
+	return block
 }
 
 // floodLookups asks for hashes through TLS until ctx ends, as 12 gateways would, and returns the number of hits.
@@ -167,4 +171,28 @@ func BenchmarkSustainedPeak(b *testing.B) {
 	b.ReportMetric(float64(scrubbedBytes)/halfSeconds/1e6, "scrubbed-MB/s")
 	b.ReportMetric(float64(hitCount)/halfSeconds, "lookups/s")
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkPeakLookup finds payments in one block of the peak, without the network and the other tasks.
+func BenchmarkPeakLookup(b *testing.B) {
+	synthetic := newSyntheticChain(b)
+	store, err := Open(synthetic.options)
+	require.NoError(b, err)
+	defer store.Close()
+	templates := make([]*chain.Payment, peakPaymentsPerBlock)
+	for index := range templates {
+		templates[index] = synthetic.buildPayment(b)
+	}
+	batches := buildPeakBatches(templates, 0)
+	writer := store.blocks.NewWriter()
+	defer writer.Close()
+	require.NoError(b, store.storeBlocks(b.Context(), writer, []*chain.Block{synthetic.buildPeakBlock(batches)}))
+	require.NoError(b, store.index.FlushAll(b.Context()))
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		location, err := store.FindLocalPayment(batches[index%len(batches)][0].Hash, 1)
+		if location == nil {
+			b.Fatalf("lookup %d found no payment: %v", index, err)
+		}
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -150,12 +152,16 @@ func (r *blockRecord) getBodyOffset() int64 {
 func (r *blockRecord) getEnd() int64 { return r.getBodyOffset() + int64(r.bodyBytes) }
 
 func (r *blockRecord) readChecked(offset, byteCount int64, checksum uint32) ([]byte, error) {
-	data := make([]byte, byteCount)
+	return r.readCheckedInto(make([]byte, byteCount), offset, checksum)
+}
+
+// readCheckedInto fills data and returns it.
+func (r *blockRecord) readCheckedInto(data []byte, offset int64, checksum uint32) ([]byte, error) {
 	if err := readAt(r.file, data, offset); err != nil {
 		return nil, err
 	}
 	if diskio.ComputeChecksum(data) != checksum {
-		return nil, fmt.Errorf("%w: checksum of %d bytes at offset %d", errCorrupt, byteCount, offset)
+		return nil, fmt.Errorf("%w: checksum of %d bytes at offset %d", errCorrupt, len(data), offset)
 	}
 	return data, nil
 }
@@ -241,10 +247,17 @@ func (r *blockRecord) readEntry(directory entryDirectory, entryIndex int) (*chai
 	return entry, nil
 }
 
+// directoryBuffers spares a lookup the allocation of its largest read.
+var directoryBuffers = sync.Pool{New: func() any { return new(entryDirectory) }}
+
 // readPayments returns the payments at slots of the record's block, in the order of slots.
 func (r *blockRecord) readPayments(slots []chain.Slot) ([]PaymentLocation, error) {
-	directory, err := r.readDirectory()
-	if err != nil {
+	buffer := directoryBuffers.Get().(*entryDirectory)
+	defer directoryBuffers.Put(buffer)
+	directoryBytes := directoryItemBytes * int(r.entryCount)
+	*buffer = slices.Grow((*buffer)[:0], directoryBytes)
+	directory := (*buffer)[:directoryBytes]
+	if _, err := r.readCheckedInto(directory, r.offset+blockHeaderBytes, r.directoryChecksum); err != nil {
 		return nil, err
 	}
 	locations := make([]PaymentLocation, 0, len(slots))

@@ -15,9 +15,10 @@ import (
 
 const benchmarkAccountCount = 2_000_000
 
-// makeBatches returns batches that are valid in order on a ledger from newFundedLedger.
-func makeBatches(paymentCount, batchLength int, drawAccount func() uint64) []*chain.Entry {
-	batches, nonces := make([]*chain.Entry, paymentCount/batchLength), map[uint64]uint64{}
+// makeBatches returns batches that are valid in order on a ledger from newFundedLedger with those nonces, which
+// it advances.
+func makeBatches(paymentCount, batchLength int, drawAccount func() uint64, nonces map[uint64]uint64) []*chain.Entry {
+	batches := make([]*chain.Entry, paymentCount/batchLength)
 	for batchIndex := range batches {
 		payments := make([]*chain.Payment, batchLength)
 		for index := range payments {
@@ -53,7 +54,7 @@ func benchmarkApplyEntry(b *testing.B, ledger *Ledger) {
 	} {
 		for _, batchLength := range []int{1, 100, 1000} {
 			b.Run(fmt.Sprintf("%s/batch=%d", traffic.name, batchLength), func(b *testing.B) {
-				batches := makeBatches(paymentCount, batchLength, traffic.drawAccount)
+				batches := makeBatches(paymentCount, batchLength, traffic.drawAccount, map[uint64]uint64{})
 				for b.Loop() {
 					for _, batch := range batches {
 						if _, err := ledger.ApplyEntry(batch); err != nil {

@@ -15,10 +15,10 @@ const (
 	SubtreeLeafCount = 1 << subtreeLevel
 	// leafGroupCount is the number of leaves that are hashed together. Their nodes fit in the L1 cache.
 	leafGroupCount = 512
-	// Up to maxLeafTaskCount goroutines hash the transfers of a group's payments, each at least minTransfersPerTask.
-	// One would hash only about 1.5 million a second.
-	maxLeafTaskCount    = 4
-	minTransfersPerTask = 512
+	// Up to maxLeafTaskCount goroutines hash the leaves of one batch, each at least minLeafWorkPerTask. A payment with
+	// Effects and each of its transfers count as one, and take about 0.7 µs.
+	maxLeafTaskCount   = 4
+	minLeafWorkPerTask = 512
 )
 
 // levelBuffers holds two levels of the tree. Element 0 of each is kept free for the peak that precedes the nodes.
@@ -42,14 +42,7 @@ func convertToArrays(hashes []common.Hash) [][common.HashLength]byte {
 // AddPayments is Add for the leaf of each payment. It returns the roots of the aligned subtrees of SubtreeLeafCount
 // leaves that the payments complete, concatenated.
 func (a *Accumulator) AddPayments(payments []Payment) (subtreeRoots []byte) {
-	return a.addLeaves(len(payments), func(leaves []common.Hash, first int) {
-		computeLeaves(leaves, payments[first:][:len(leaves)])
-	})
-}
-
-// addHashes is AddPayments for the hashes of payments without Effects.
-func (a *Accumulator) addHashes(hashes []common.Hash) (subtreeRoots []byte) {
-	return a.addLeaves(len(hashes), func(leaves []common.Hash, first int) { copy(leaves, hashes[first:]) })
+	return a.addLeaves(computeLeaves(payments))
 }
 
 // AddBatch is AddPayments for those of batch. It decodes them only if one has Effects.
@@ -57,47 +50,42 @@ func (a *Accumulator) AddBatch(batch *Entry) {
 	if batch.hasPayments.Load() || len(batch.Records().effectRows) > 0 {
 		a.AddPayments(batch.Payments())
 	} else {
-		a.addHashes(batch.Records().Hashes())
+		a.addLeaves(batch.Records().Hashes())
 	}
 }
 
-// addLeaves adds leafCount leaves in groups. fillGroup sets those from the index first on.
-func (a *Accumulator) addLeaves(leafCount int, fillGroup func(leaves []common.Hash, first int)) (subtreeRoots []byte) {
+// addLeaves is AddPayments for the leaves. That of a payment without Effects is its hash.
+func (a *Accumulator) addLeaves(leaves []common.Hash) (subtreeRoots []byte) {
 	buffers := levelBufferPool.Get().(*levelBuffers)
 	defer levelBufferPool.Put(buffers)
-	for first := 0; first < leafCount; {
-		count := min(leafCount-first, leafGroupCount-int(a.count%leafGroupCount))
-		fillGroup(buffers[0][1:][:count], first)
+	for len(leaves) > 0 {
+		count := copy(buffers[0][1:][:leafGroupCount-a.count%leafGroupCount], leaves)
 		subtreeRoots = a.addLeafGroup(buffers, count, subtreeRoots)
-		first += count
+		leaves = leaves[count:]
 	}
 	return subtreeRoots
 }
 
-// computeLeaves sets the first of leaves to those of payments.
-func computeLeaves(leaves []common.Hash, payments []Payment) {
-	transferCount := 0
+func computeLeaves(payments []Payment) []common.Hash {
+	work := 0
 	for index := range payments {
 		if recorded := payments[index].Effects; recorded != nil {
-			transferCount += len(recorded.Transfers)
+			work += 1 + len(recorded.Transfers)
 		}
 	}
-	taskCount := min(transferCount/minTransfersPerTask, maxLeafTaskCount)
-	if taskCount <= 1 {
-		for index := range payments {
+	leaves, taskCount := make([]common.Hash, len(payments)), min(max(work/minLeafWorkPerTask, 1), maxLeafTaskCount)
+	runTask := func(task int) {
+		for index := len(payments) * task / taskCount; index < len(payments)*(task+1)/taskCount; index++ {
 			leaves[index] = payments[index].ComputeLeaf()
 		}
-		return
 	}
 	var tasks sync.WaitGroup
-	for task := range taskCount {
-		tasks.Go(func() {
-			for index := len(payments) * task / taskCount; index < len(payments)*(task+1)/taskCount; index++ {
-				leaves[index] = payments[index].ComputeLeaf()
-			}
-		})
+	for task := 1; task < taskCount; task++ {
+		tasks.Go(func() { runTask(task) })
 	}
+	runTask(0)
 	tasks.Wait()
+	return leaves
 }
 
 // addLeafGroup adds the first leafCount leaves of buffers[0], and appends to subtreeRoots as AddPayments describes.

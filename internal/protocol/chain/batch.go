@@ -56,7 +56,7 @@ func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulato
 		gasUsed += payment.GasUsed
 	}
 	header.GasUsed += gasUsed
-	entry := encodeBatch(header, payments, accumulator.addHashes(hashes), accumulator, func(int, []byte) {})
+	entry := encodeBatch(header, payments, accumulator.addLeaves(hashes), accumulator, func(int, []byte) {})
 	entry.knownHashes = hashes
 	return &UnsignedBatch{entry}
 }

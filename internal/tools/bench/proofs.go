@@ -15,6 +15,10 @@ import (
 const (
 	proofPollInterval = 100 * time.Millisecond
 	proofBatchSize    = 100
+	// A gateway sheds reads in an overload, and a retention may prune the block before the load ends. So a missing proof
+	// is requested again during the load, up to proofRetryCount times.
+	proofRetryCount    = 6
+	proofRetryInterval = 3 * time.Second
 )
 
 // proofCollector fetches the proofs of the sampled payments. It asks the node that confirmed each one at once. After
@@ -38,9 +42,25 @@ func (c *proofCollector) collect(ctx context.Context) {
 			proofsByNode[node] = append(proofsByNode[node], newProofSample(index))
 		}
 		for node, proofs := range proofsByNode {
-			requests.Go(func() { c.fetchProofs(ctx, node, proofs) })
+			requests.Go(func() { c.fetchWithRetries(ctx, node, proofs) })
 		}
 	}
+}
+
+// fetchWithRetries asks node, and then the other nodes in turn. It adds proofs to the history, found or not.
+func (c *proofCollector) fetchWithRetries(ctx context.Context, node uint8, proofs []checker.Proof) {
+	nodes := c.clients.servingNodes
+	firstIndex := slices.Index(nodes, node)
+	c.fetchProofs(ctx, node, proofs)
+	for retry := range proofRetryCount {
+		if !slices.ContainsFunc(proofs, c.isProofMissing) || ctxtime.Sleep(ctx, proofRetryInterval) != nil {
+			break
+		}
+		c.fetchProofs(ctx, nodes[(firstIndex+retry)%len(nodes)], proofs)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mu.proofs = append(c.mu.proofs, proofs...)
 }
 
 func newProofSample(index uint32) checker.Proof {
@@ -56,7 +76,7 @@ func (r *run) isProofMissing(sample checker.Proof) bool {
 	return sample.PaymentProof == nil || r.isPreconfirmationMissing(sample)
 }
 
-// fetchProofs asks node for what proofs lack, and adds each of them to the history, found or not.
+// fetchProofs asks node for what proofs lack, and stores the answers in proofs.
 func (c *proofCollector) fetchProofs(ctx context.Context, node uint8, proofs []checker.Proof) {
 	// fetch calls method for each sample for which getResult returns a destination.
 	fetch := func(method string, getResult func(*checker.Proof) any) {
@@ -87,9 +107,6 @@ func (c *proofCollector) fetchProofs(ctx context.Context, node uint8, proofs []c
 		}
 		return &sample.Preconfirmation
 	})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.mu.proofs = append(c.mu.proofs, proofs...)
 }
 
 // fetchMissing asks every node in turn for the proofs that are missing. collect must have returned.
@@ -104,15 +121,7 @@ func (c *proofCollector) fetchMissing(ctx context.Context) []checker.Proof {
 		}
 	}
 	for _, node := range c.clients.servingNodes {
-		var missing []checker.Proof
-		c.mu.proofs = slices.DeleteFunc(c.mu.proofs, func(proof checker.Proof) bool {
-			isMissing := c.isProofMissing(proof)
-			if isMissing {
-				missing = append(missing, proof)
-			}
-			return isMissing
-		})
-		c.fetchProofs(ctx, node, missing)
+		c.fetchProofs(ctx, node, c.mu.proofs)
 	}
 	return c.mu.proofs
 }

@@ -52,6 +52,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Storage
 
+- [disk-stalls](disk-stalls.md): Who writes each byte at the peak, and why deletions are paced.
 - [entry-store](entry-store.md): The write path of the write-ahead log.
 - [history-segments](history-segments.md): Blocks and their proofs in one kind of file.
 - [history-index](history-index.md): Finding a final payment by hash and by address.

@@ -62,7 +62,7 @@ Every background writer of the archive uses the last way (`diskio.WriteSmoothly`
 
 - Recycling seemed to have worse tails than zeroing: p99 of 11, 56 and 128 ms. Those runs began right after the previous case had deleted
   its files, up to a gigabyte. Run alone, after a pause, the spikes were gone. The likely cause is the `discard` of the freed blocks; it was not
-  isolated further. The store keeps up to eight spares so that a steady load deletes nothing.
+  isolated further. The store keeps up to eight spares, and [more at a high rate](disk-stalls.md), so that a steady load deletes nothing.
 - "Recycle only after a durable record says so" deadlocks a store whose own segments fill the disk: the record needs the space that it
   would free. On a full disk the order is now reversed, and a crash in between is reported as damage, which is the safe error.
 

@@ -41,5 +41,5 @@ the system time rose to 10 cores, and the p99 to 761 ms. Four other runs were lo
 ## Left to try
 
 - Smaller heaps. A gateway has about 1 GB at this rate, and a producer 1.4 GB.
-- Fewer snapshots. Each producer writes one every 4 s here.
-- Merges that start at different times on the producers, and delete their inputs one at a time.
+
+[Disk stalls](disk-stalls.md) has what was done about the snapshots, the merges and the discards.

@@ -59,6 +59,7 @@ A file that was copied in part may have an address at the last possible index of
 ## Snapshots and retention
 
 A snapshot is saved about every million payments, or every half as many payments as there are accounts if that is more.
+A busy chain waits for 30 blocks, but not beyond 4 million payments.
 It is published only after the blocks up to its height are on disk. With a retention, older blocks are refused as
 pruned at once, and their files are deleted once the older of the two snapshots no longer needs them and their index is on disk.
 That index then moves to the pruned index. A start counts a block as pruned, whatever the retention is now, if it is not stored, and is below the manifest's floor or in the pruned index.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A file system that discards freed blocks stalls every write of the disk for about 0.2 ms per MB. So space is freed
-	// in steps of truncateStepBytes, at about 400 MB/s. See journal/episodes-at-the-peak.md.
+	// in steps of truncateStepBytes, at about 400 MB/s. See journal/disk-stalls.md.
 	truncateStepBytes = 4 << 20
 	truncateStepPause = 8 * time.Millisecond
 	// maxPendingRemovalCount bounds the open files whose space is not freed yet. Further ones are freed at once.

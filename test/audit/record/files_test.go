@@ -14,8 +14,8 @@ func TestRecordOfAKilledProcessIsReadable(t *testing.T) {
 	writer, err := CreateWriter(filepath.Join(directory, "shard-0"))
 	require.NoError(t, err)
 	AppendRows(writer, CallsFile, Call{ID: 1, Outcome: OutcomeFinal}, Call{ID: 2})
-	writer.AppendJSON(StallsFile, Stall{From: 1})
-	writer.AppendJSON(StallsFile, Stall{From: 2})
+	// One append, because a flush between two would leave only the first line to truncate.
+	writer.appendBytes(StallsFile, []byte("{\"From\":1}\n{\"From\":2}\n"), nil)
 	for _, name := range []string{CallsFile, StallsFile} {
 		path := filepath.Join(directory, "shard-0", name)
 		require.Eventually(t, func() bool {

@@ -140,3 +140,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [audit-on-one-machine](audit-on-one-machine.md): The rig on one machine.
 - [audit-after-the-seams](audit-after-the-seams.md): The audit after the new messages, formats and recovery.
 - [audit-of-the-hot-path](audit-of-the-hot-path.md): The audit of the redesigned hot path.
+- [audit-matrix](audit-matrix.md): The audit of five producers, the payment types, private access and object storage.

@@ -30,7 +30,9 @@ func (c *checker) checkBlocks() {
 		c.expectf(ChainIntegrity, isEverywhere, "the header of block %d has the hash %v, but the producers gave %v", block.Number, hash, block.ProducerHashes)
 		if block.Number > 0 {
 			c.expectf(ChainIntegrity, header.ParentHash == c.blockHashes[block.Number-1], "block %d has the parent %v, expected %v", block.Number, header.ParentHash, c.blockHashes[block.Number-1])
-			c.expectf(ChainIntegrity, block.StreamHash == hash && block.PaymentsRoot == header.MixDigest,
+			// The leaf of an intent depends on the ledger, so replayLedger compares the roots of such a chain.
+			isRootRight := c.Plan.IntentRate > 0 || block.PaymentsRoot == header.MixDigest
+			c.expectf(ChainIntegrity, block.StreamHash == hash && isRootRight,
 				"the stream of block %d has the hash %v and the root %v, expected %v and %v", block.Number, block.StreamHash, block.PaymentsRoot, hash, header.MixDigest)
 		}
 	}
@@ -64,8 +66,12 @@ func (c *checker) checkChainPayments() error {
 	var rowCount, expectedRowCount int64
 	err := c.ScanPayments(func(payment *record.ChainPayment) {
 		rowCount++
+		if payment.ID == record.HoldExpiryID && c.Plan.IntentRate > 0 {
+			return
+		}
 		state := c.payments.Get(payment.ID)
-		isSent := state.hashPrefix == payment.HashPrefix && int(state.sender) < c.Plan.WalletCount && payment.Position.Block <= c.Chain.Height
+		isSent := state.hashPrefix == payment.HashPrefix && c.isFunded(payment.ID, state.sender) &&
+			payment.Position.Block <= c.Chain.Height
 		c.expect(OneOutcome, isSent && state.position.Block == 0, func() string {
 			return fmt.Sprintf("position %v holds %s with hash 0x%016x..., which is a repeat, unfunded or was never sent", payment.Position, c.describePayment(payment.ID), payment.HashPrefix)
 		})
@@ -73,6 +79,9 @@ func (c *checker) checkChainPayments() error {
 			return
 		}
 		state.position = payment.Position
+		if payment.ID.IsIntent() {
+			return
+		}
 		positions := noncePositions[state.sender]
 		positions = append(positions, make([]record.Position, max(0, int(state.nonce)+1-len(positions)))...)
 		c.expect(OneOutcome, positions[state.nonce].Block == 0, func() string {
@@ -105,6 +114,10 @@ func (c *checker) checkChainPayments() error {
 			"%s gave wallet %d the balance %v and the nonce %d, expected %#x and %d", c.getNodeName(account.Node), account.Wallet, account.Balance, account.Nonce, balance, nonce)
 	}
 	return err
+}
+
+func (c *checker) isFunded(id record.PaymentID, sender uint32) bool {
+	return id.IsIntent() || int(sender) < c.Plan.WalletCount
 }
 
 // getNoncePosition returns the final position of the sender's payment with that nonce, or no position.

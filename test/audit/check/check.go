@@ -26,6 +26,7 @@ type checker struct {
 	Input
 	*Report
 	timeline
+	replay
 	clockError, blockInterval int64
 
 	payments    record.Table[paymentState]
@@ -44,13 +45,18 @@ type checker struct {
 	provisionalAt map[uint64]int64
 	outcomeCounts [len(outcomeLabels)]int64
 	timelyCount   int64
+	freezeSentAt  map[common.Address]int64
+	// hasPreconfirmationInSecond has Unix seconds as keys.
+	hasPreconfirmationInSecond map[int64]bool
 }
 
 // Run checks input. clockError bounds the difference between the clocks of the machines that wrote it.
 func Run(input Input, clockError time.Duration) (*Report, error) {
 	c := &checker{
-		Input: input, Report: newReport(), clockError: int64(clockError), blockInterval: input.Plan.Genesis.BlockIntervalMilliseconds * int64(time.Millisecond),
-		voidedAt: map[record.Position]int64{}, outcomeProbes: map[record.PaymentID][]record.Probe{}, provisionalAt: map[uint64]int64{},
+		Input: input, Report: newReport(listNames(input.Plan)), hasPreconfirmationInSecond: map[int64]bool{},
+		clockError:    int64(clockError),
+		blockInterval: input.Plan.Genesis.BlockIntervalMilliseconds * int64(time.Millisecond),
+		voidedAt:      map[record.Position]int64{}, outcomeProbes: map[record.PaymentID][]record.Probe{}, provisionalAt: map[uint64]int64{},
 	}
 	c.buildTimeline()
 	c.checkBlocks()
@@ -66,6 +72,16 @@ func Run(input Input, clockError time.Duration) (*Report, error) {
 	}
 	if err := c.ScanCalls(c.checkCall); err != nil {
 		return nil, err
+	}
+	if input.Plan.IntentRate > 0 {
+		c.replayLedger()
+		c.indexFreezes()
+		c.checkIntentAnswers()
+		c.checkAccess()
+	}
+	if input.Plan.HistoryURL != "" {
+		c.checkUploads()
+		c.checkStorageOutages()
 	}
 	c.checkReaders()
 	c.checkProbes()

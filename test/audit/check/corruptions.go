@@ -34,10 +34,13 @@ func (c Corruption) RequireReport(input Input, baseline *Report, clockError time
 
 // ListCorruptions returns at least one corruption for each check, for the record whose report is baseline.
 func ListCorruptions(baseline *Report) []Corruption {
+	list := slices.DeleteFunc(slices.Concat(corruptions, featureCorruptions), func(corruption Corruption) bool {
+		return baseline.Results[corruption.Check] == nil
+	})
 	if baseline.Results[KeyChanges].CaseCount == 0 {
-		return corruptions
+		return list
 	}
-	return slices.Concat(corruptions, keyCorruptions)
+	return append(list, keyCorruptions...)
 }
 
 // keyCorruptions need a record with proofs from after a key change.
@@ -66,6 +69,11 @@ var corruptions = []Corruption{
 		addLateVoid(in)
 		in.Steps = nil
 	}},
+	{"a preconfirmation is void although only a broker is down", HonoredOrVoid, func(in *Input) {
+		addLateVoid(in)
+		in.Steps = nil
+		addFault(in, schedule.Fault{Kind: schedule.Kill, Nodes: in.Plan.Cluster.ListNames(record.Broker)[:1]})
+	}},
 	{"a provisional block is empty before its mark", HonoredOrVoid, func(in *Input) {
 		position := findLastPreconfirmation(in).Position
 		in.ProvisionalBlocks = append(slices.Clone(in.ProvisionalBlocks), record.ProvisionalBlock{Number: position.Block, At: never})
@@ -86,7 +94,13 @@ var corruptions = []Corruption{
 		visit(payment)
 		visit(payment)
 	})},
-	{"a payment is sealed 31 s after its acceptance", OutcomeDelay, editCall(record.OutcomePreconfirmed, func(call *record.Call) { call.AnsweredAt -= int64(31 * time.Second) })},
+	{"a payment is sealed 31 s after its acceptance", OutcomeDelay,
+		editCall(record.OutcomePreconfirmed, func(call *record.Call) {
+			// The final receipt of a repeat keeps its time, which bounds that of the seal.
+			if call.Outcome == record.OutcomePreconfirmed {
+				call.AnsweredAt -= int64(31 * time.Second)
+			}
+		})},
 	{"a refused payment is sealed", SendAnswers, editCall(record.OutcomePreconfirmed, func(call *record.Call) { call.Outcome = record.OutcomeRefused })},
 	{"a final receipt has another block hash", SendAnswers, editCall(record.OutcomeFinal, func(call *record.Call) { call.BlockHashPrefix++ })},
 	{"a final payment is unknown", Statuses, editProbe(record.MethodStatus, "final", func(result map[string]any) any {
@@ -236,7 +250,7 @@ func editPayment(replace func(*record.ChainPayment, func(*record.ChainPayment)))
 		in.ScanPayments = func(visit func(*record.ChainPayment)) error {
 			isReplaced := false
 			return scan(func(payment *record.ChainPayment) {
-				if isReplaced {
+				if isReplaced || payment.ID == record.HoldExpiryID {
 					visit(payment)
 				} else {
 					isReplaced = true

@@ -27,6 +27,12 @@ type Input struct {
 	ReaderEvents      []record.ReaderEvent
 	HistoryHealth     []record.HistoryHealth
 	Stalls            []record.Stall
+	Intents           []record.Intent
+	IntentAnswers     []record.IntentAnswer
+	StateReads        []record.StateRead
+	Listings          []record.Listing
+	AccessProbes      []record.AccessProbe
+	Uploads           []record.Upload
 	ScanCalls         func(visit func(*record.Call)) error
 	ScanPayments      func(visit func(*record.ChainPayment)) error
 	// validProofs has the SHA-256 of each proof that a run verified. Corrupted copies share it, which saves most of their time.
@@ -42,7 +48,7 @@ func ReadInput(directory string) (Input, error) {
 			return record.ScanRows(directory, record.PaymentsFile, visit)
 		},
 	}
-	var errs [13]error
+	var errs [19]error
 	input.Plan, errs[0] = record.ReadJSON[record.Plan](filepath.Join(directory, record.PlanFile))
 	input.Chain, errs[1] = record.ReadJSON[record.Chain](filepath.Join(directory, "chain", record.ChainFile))
 	input.Blocks, errs[2] = record.ReadLines[record.Block](directory, record.BlocksFile)
@@ -55,6 +61,12 @@ func ReadInput(directory string) (Input, error) {
 	input.ReaderEvents, errs[9] = record.ReadLines[record.ReaderEvent](directory, record.ReadersFile)
 	input.Stalls, errs[10] = record.ReadLines[record.Stall](directory, record.StallsFile)
 	input.HistoryHealth, errs[12] = record.ReadLines[record.HistoryHealth](directory, record.HistoryFile)
+	input.Intents, errs[13] = record.ReadLines[record.Intent](directory, record.IntentsFile)
+	input.IntentAnswers, errs[14] = record.ReadLines[record.IntentAnswer](directory, record.IntentAnswersFile)
+	input.StateReads, errs[15] = record.ReadLines[record.StateRead](directory, record.StateReadsFile)
+	input.Listings, errs[16] = record.ReadLines[record.Listing](directory, record.ListingsFile)
+	input.AccessProbes, errs[17] = record.ReadLines[record.AccessProbe](directory, record.AccessFile)
+	input.Uploads, errs[18] = record.ReadLines[record.Upload](directory, record.UploadsFile)
 	var summaryPaths []string
 	summaryPaths, errs[11] = record.ListFiles(directory, record.SummaryFile)
 	for _, path := range summaryPaths {

@@ -17,7 +17,10 @@ const (
 	latencyTarget      = int64(100 * time.Millisecond)
 )
 
-var outcomeLabels = [...]string{"outcome unknown", "refused", "nonce too low", "nonce too high", "unfunded", "undocumented", "accepted", "preconfirmed", "final", "provisional"}
+var outcomeLabels = [...]string{
+	"outcome unknown", "refused", "nonce too low", "nonce too high", "unfunded", "declined", "another hash",
+	"undocumented", "accepted", "preconfirmed", "final", "provisional",
+}
 
 // indexCall is the first pass over the calls.
 func (c *checker) indexCall(call *record.Call) {
@@ -27,7 +30,8 @@ func (c *checker) indexCall(call *record.Call) {
 		state.hashPrefix, state.sender, state.receiver, state.nonce = record.GetHashPrefix(call.Hash), call.Sender, call.Receiver, call.Nonce
 	}
 	keepEarliest(&state.firstSentAt, call.SentAt)
-	state.isPossiblyTaken = state.isPossiblyTaken || call.Outcome == record.OutcomeUnknown || call.Outcome.IsSequenced()
+	state.isPossiblyTaken = state.isPossiblyTaken || call.Outcome == record.OutcomeUnknown ||
+		call.Outcome == record.OutcomeOtherHash || call.Outcome.IsSequenced()
 	if call.Outcome.IsSequenced() {
 		keepEarliest(&state.sequencedAt, call.AnsweredAt)
 	}
@@ -54,13 +58,14 @@ func (c *checker) checkCall(call *record.Call) {
 			c.expect(Durability, !isPreconfirmed, func() string { return describe() + ", when no majority of the brokers was running" })
 		}
 	}
-	isInChain, isFunded := state.position.Block != 0, int(call.Sender) < c.Plan.WalletCount
+	isInChain, isFunded := state.position.Block != 0, c.isFunded(call.ID, call.Sender)
 	var isTrue bool
 	switch call.Outcome {
-	case record.OutcomeUnknown:
+	case record.OutcomeUnknown, record.OutcomeOtherHash:
 		return
 	case record.OutcomePreconfirmed:
 		c.checkPromisedPosition(call.ID, call.Position, node, call.AnsweredAt)
+		c.hasPreconfirmationInSecond[call.AnsweredAt/int64(time.Second)] = true
 		if call.AnsweredAt-call.ScheduledAt <= latencyTarget {
 			c.timelyCount++
 		}
@@ -71,7 +76,7 @@ func (c *checker) checkCall(call *record.Call) {
 		isTrue = isFunded
 	case record.OutcomeProvisional:
 		isTrue = isFunded && record.UsesProvisionalPath(call.Sender)
-	case record.OutcomeRefused:
+	case record.OutcomeRefused, record.OutcomeDeclined:
 		isTrue = !isInChain || state.isPossiblyTaken
 	case record.OutcomeNonceTooLow:
 		// A twin may have held the nonce and then lost its position, which needs a fault on the producers.
@@ -192,7 +197,12 @@ func (c *checker) checkRejection(id record.PaymentID, state *paymentState) (pend
 		isNonceTaken := strings.HasPrefix(reason, "nonce too low") && c.getNoncePosition(state.sender, state.nonce).Block != 0
 		hasNoPredecessor := strings.HasPrefix(reason, "nonce too high") && state.nonce > 0 &&
 			(predecessor.Block == 0 || c.finalAt[predecessor.Block]+c.clockError > state.firstSentAt+predecessorTimeout)
-		c.expectf(OneOutcome, isNonceTaken || hasNoPredecessor, "%s was rejected at %s with the false reason %q", c.describePayment(id), c.formatTime(probe.AnsweredAt), reason)
+		isTrue := isNonceTaken || hasNoPredecessor
+		if id.IsIntent() {
+			isTrue = c.isTrueRejection(id, result, probe.AnsweredAt)
+		}
+		c.expectf(OneOutcome, isTrue, "%s was rejected at %s with the false reason %q",
+			c.describePayment(id), c.formatTime(probe.AnsweredAt), reason)
 		return pendingAt, probe.AnsweredAt
 	}
 	return pendingAt, never

@@ -36,6 +36,13 @@ func (c *checker) checkPromisedPosition(id record.PaymentID, promised record.Pos
 		c.expect(HonoredOrVoid, c.voidExcuses.measureOverlap(at-soloMargin, at+maxVoidDelay) > 0, func() string {
 			return fmt.Sprintf("%s lost %v, preconfirmed at %s, although no fault kept a producer from the log", c.describePayment(id), promised, c.formatTime(at))
 		})
+		hasIntactQuorum := slices.ContainsFunc(c.quorumFaults, func(faults intervals) bool {
+			return faults.measureOverlap(at-soloMargin, at+maxVoidDelay) == 0
+		})
+		c.expect(HonoredOrVoid, !hasIntactQuorum, func() string {
+			return fmt.Sprintf("%s lost %v, preconfirmed at %s, although a quorum of the producers had no fault",
+				c.describePayment(id), promised, c.formatTime(at))
+		})
 		state.isVoided = true
 		earliest := c.voidedAt[promised]
 		keepEarliest(&earliest, at)

@@ -42,7 +42,9 @@ func (c *checker) checkProbes() {
 		if probe.Method == "send" {
 			c.expect(SendAnswers, false, p.describe)
 			continue
-		} else if probe.Error != "" {
+		}
+		c.checkExpiredRead(p)
+		if probe.Error != "" {
 			c.Counts["reads that failed"]++
 			c.expect(Reads, !probe.IsSettled && (probe.ErrorCode == 0 || probe.ErrorCode == -32005), p.describe)
 			continue
@@ -63,6 +65,9 @@ func (c *checker) checkProbes() {
 				continue
 			}
 			c.expect(Reads, isRight || isNull && !p.wasFinal, p.describe)
+			if isRight && probe.ID.IsIntent() {
+				c.checkReceiptEffects(probe.ID, p.result, p.describe)
+			}
 		case record.MethodNonce:
 			nonce, err := hexutil.DecodeUint64(p.result.Str)
 			isOwnWriteRequired := p.wasFinal || p.wasPreconfirmed || p.wasAccepted && !c.isPossiblySolo(p.state)

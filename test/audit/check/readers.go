@@ -63,7 +63,9 @@ func (c *checker) checkSequenceReader(events []record.ReaderEvent, roots map[uin
 				position := record.Position{Block: next.Block, Index: event.Position.Index + uint32(offset)}
 				if batch, isFound := findBatch(openBatches, position.Index); isFound {
 					isRight = isRight && batch.Confirmation == "preconfirmed"
-					c.checkPromisedPosition(id, position, batch.Node, batch.At)
+					if id != record.HoldExpiryID {
+						c.checkPromisedPosition(id, position, batch.Node, batch.At)
+					}
 				}
 			}
 			next.Index = min(next.Index, event.Position.Index)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
 // Name identifies a check. The README gives the promise of each.
@@ -36,12 +38,38 @@ const (
 	SequenceReaders Name = "sequence-readers"
 	PaymentReaders  Name = "payment-readers"
 	Heartbeats      Name = "heartbeats"
+
+	LedgerRules    Name = "ledger-rules"
+	HoldExpiry     Name = "hold-expiry"
+	Transfers      Name = "transfers"
+	LedgerState    Name = "ledger-state"
+	Listings       Name = "listings"
+	IntentAnswers  Name = "intent-answers"
+	PrivateAccess  Name = "private-access"
+	ExpiredHistory Name = "expired-history"
+	UploadDelay    Name = "upload-delay"
+	StorageOutage  Name = "storage-outage"
 )
 
-// Names lists the checks in the order of the report.
-var Names = []Name{
+// commonNames lists the checks of every run, in the order of the report.
+var commonNames = []Name{
 	RecordComplete, SealGap, Durability, HonoredOrVoid, VoidDelay, OneOutcome, OutcomeDelay, FrozenView, SendAnswers, Statuses, Reads,
 	Preconfirmation, Finality, ProofAvailable, KeyChanges, VoidMarks, ChainIntegrity, Scrub, Accounts, SequenceReaders, PaymentReaders, Heartbeats,
+}
+
+// listNames adds the checks of the features that plan has.
+func listNames(plan record.Plan) []Name {
+	names := slices.Clone(commonNames)
+	if plan.IntentRate > 0 {
+		names = append(names, LedgerRules, HoldExpiry, Transfers, LedgerState, Listings, IntentAnswers)
+	}
+	if plan.Access != nil {
+		names = append(names, PrivateAccess)
+	}
+	if plan.HistoryURL != "" {
+		names = append(names, ExpiredHistory, UploadDelay, StorageOutage)
+	}
+	return names
 }
 
 // After firstExampleCount violations, a check keeps examplesPerDoubling examples each time that their number doubles.
@@ -55,14 +83,16 @@ type Result struct {
 
 // Report is the outcome of all checks. Counts and Maxima are observations, not violations.
 type Report struct {
+	names   []Name
 	Results map[Name]*Result
 	Counts  map[string]int64
 	Maxima  map[string]time.Duration
 }
 
-func newReport() *Report {
-	report := &Report{Results: map[Name]*Result{}, Counts: map[string]int64{}, Maxima: map[string]time.Duration{}}
-	for _, name := range Names {
+func newReport(names []Name) *Report {
+	report := &Report{names: names}
+	report.Results, report.Counts, report.Maxima = map[Name]*Result{}, map[string]int64{}, map[string]time.Duration{}
+	for _, name := range names {
 		report.Results[name] = &Result{}
 	}
 	return report
@@ -92,17 +122,17 @@ func (r *Report) updateMaximum(label string, nanoseconds int64) {
 
 // ListFailed returns the checks that have violations.
 func (r *Report) ListFailed() []Name {
-	return slices.DeleteFunc(slices.Clone(Names), func(name Name) bool { return r.Results[name].ViolationCount == 0 })
+	return slices.DeleteFunc(slices.Clone(r.names), func(name Name) bool { return r.Results[name].ViolationCount == 0 })
 }
 
 // ListUntested returns the checks that have no cases.
 func (r *Report) ListUntested() []Name {
-	return slices.DeleteFunc(slices.Clone(Names), func(name Name) bool { return r.Results[name].CaseCount > 0 })
+	return slices.DeleteFunc(slices.Clone(r.names), func(name Name) bool { return r.Results[name].CaseCount > 0 })
 }
 
 func (r *Report) String() string {
 	var text strings.Builder
-	for _, name := range Names {
+	for _, name := range r.names {
 		result, verdict := r.Results[name], "held"
 		if result.ViolationCount > 0 {
 			verdict = "VIOLATED"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -95,7 +96,9 @@ type timeline struct {
 	producerLosses intervals
 	// voidExcuses has the times at which a producer may have been unable to read the log, or was behind after its return.
 	voidExcuses intervals
-	stalls      intervals
+	// quorumFaults has, for each possible quorum, the possible times of the faults on its members or between them.
+	quorumFaults      []intervals
+	allFaults, stalls intervals
 }
 
 func (c *checker) buildTimeline() {
@@ -138,6 +141,8 @@ func (c *checker) buildTimeline() {
 		return fault.Kind.IsDiskLoss() && slices.Contains(producers, fault.Nodes[0])
 	})
 	c.voidExcuses = c.findVoidExcuses(producers)
+	c.quorumFaults = c.listQuorumFaults(producers)
+	c.allFaults = c.selectPossibleTimes(func(appliedFault) bool { return true })
 	c.producersUp = map[int]intervals{}
 	for _, node := range cluster.ListIndexes(record.Producer) {
 		c.producersUp[node] = c.findUpTimes(node)
@@ -155,6 +160,7 @@ func (c *checker) findVoidExcuses(producers []string) intervals {
 	for _, fault := range c.faults {
 		isOnProducers := !slices.ContainsFunc(slices.Concat(fault.Nodes, fault.Peers), func(name string) bool { return !slices.Contains(producers, name) })
 		switch {
+		case fault.IsOnStorage():
 		case isOnProducers && (fault.Kind.IsExit() || fault.Kind == schedule.Pause):
 			parts = append(parts, interval{fault.certain.to, fault.possible.to})
 		case !isOnProducers || !fault.Kind.IsLinkFault():
@@ -162,6 +168,22 @@ func (c *checker) findVoidExcuses(producers []string) intervals {
 		}
 	}
 	return mergeIntervals(parts)
+}
+
+func (c *checker) listQuorumFaults(producers []string) (quorumFaults []intervals) {
+	for members := range uint(1) << len(producers) {
+		isMember := func(name string) bool {
+			index := slices.Index(producers, name)
+			return index >= 0 && members>>index&1 == 1
+		}
+		if bits.OnesCount(members) == len(producers)/2+1 {
+			quorumFaults = append(quorumFaults, c.selectPossibleTimes(func(fault appliedFault) bool {
+				return slices.ContainsFunc(fault.Nodes, isMember) &&
+					(!fault.Kind.IsLinkFault() || slices.ContainsFunc(fault.Peers, isMember))
+			}))
+		}
+	}
+	return quorumFaults
 }
 
 func (c *checker) selectPossibleTimes(isSelected func(appliedFault) bool) intervals {

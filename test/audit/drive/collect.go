@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -107,7 +109,11 @@ func CollectChain(ctx context.Context, directory string) error {
 		return err
 	}
 	chain := record.Chain{Height: height}
-	err = errors.Join(c.collectBlocks(ctx, chain.Height), c.collectMarks(ctx, &chain), c.collectChanges(ctx, &chain), c.collectAccounts(ctx, &chain))
+	if c.plan.IntentRate > 0 {
+		err = errors.Join(c.collectState(ctx, height), c.collectListings(ctx, height))
+	}
+	err = errors.Join(err, c.collectBlocks(ctx, chain.Height), c.collectMarks(ctx, &chain),
+		c.collectChanges(ctx, &chain), c.collectAccounts(ctx, &chain))
 	if err := errors.Join(err, c.writer.Close(), record.WriteJSON(filepath.Join(temporaryDirectory, record.ChainFile), chain)); err != nil {
 		return err
 	}
@@ -148,14 +154,20 @@ func (c *collector) collectChunks(ctx context.Context, height uint32, isSelected
 func (c *collector) collectChunk(ctx context.Context, fromBlock, toBlock uint32) error {
 	streamContext, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
-	var block openBlock
+	holdExpiries := map[uint32]hexutil.Bytes{}
+	block := openBlock{onHoldExpiry: func(index uint32, raw []byte) { holdExpiries[index] = raw }}
 	var blocks []record.Block
 	s := stream{cluster: c.plan.Cluster, fromBlock: fromBlock}
 	s.onEvent = func(_ int, eventType string, event gjson.Result) bool {
+		hashes := block.hashes
 		entry, payments := block.applyEvent(eventType, event)
 		if eventType == "seal" {
 			record.AppendRows(c.writer, record.PaymentsFile, payments...)
 			blocks = append(blocks, record.Block{Number: entry.Position.Block, StreamHash: entry.BlockHash, PaymentsRoot: entry.PaymentsRoot, PaymentCount: uint32(len(payments))})
+			if last := &blocks[len(blocks)-1]; c.plan.IntentRate > 0 {
+				last.Hashes, last.HoldExpiries = slices.Clone(hashes), maps.Clone(holdExpiries)
+				clear(holdExpiries)
+			}
 		}
 		return eventType != "error" && len(blocks) <= int(toBlock-fromBlock)
 	}

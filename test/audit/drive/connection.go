@@ -25,7 +25,7 @@ const (
 // reply is the answer to a call. The code is 0 if the call succeeded or the connection was lost.
 type reply struct {
 	sentAt, answeredAt int64
-	result             gjson.Result
+	result, errorData  gjson.Result
 	code               int64
 	err                error
 }
@@ -74,7 +74,7 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 func openConnections(ctx context.Context, cluster record.Cluster, nodes []int, path string) []*connection {
 	var connections []*connection
 	for _, node := range nodes {
-		c := &connection{node: node, url: cluster.Nodes[node].WSURL + path, timeout: callTimeout}
+		c := &connection{node: node, url: cluster.GetSocketURL(node, path), timeout: callTimeout}
 		connections = append(connections, c)
 		go c.keepConnected(ctx)
 	}
@@ -154,6 +154,7 @@ func (c *connection) readReplies(socket *websocket.Conn) error {
 				answer.result = value
 			case "error":
 				answer.code, answer.err = value.Get("code").Int(), errors.New(value.Get("message").Str)
+				answer.errorData = value.Get("data")
 			case "params":
 				if c.onNotification != nil {
 					c.onNotification(value.Get("result"))
@@ -192,7 +193,7 @@ func (c *connection) startCall(method, parameters string, onReply func(reply)) b
 func (c *connection) callMethod(method, parameters string) reply {
 	replies := make(chan reply, 1)
 	if !c.startCall(method, parameters, func(answer reply) { replies <- answer }) {
-		return reply{sentAt: record.Now(), answeredAt: record.Now(), err: fmt.Errorf("no connection to %s", c.url)}
+		return reply{sentAt: record.Now(), answeredAt: record.Now(), err: fmt.Errorf("no connection to node %d", c.node)}
 	}
 	return <-replies
 }

@@ -52,6 +52,13 @@ type payment struct {
 	attemptCount int
 	isContested  bool // It has a twin or a duplicate.
 	isRepeated   bool
+
+	// The other fields are for an intent.
+	intent   *record.Intent
+	isRepeat bool
+	// anonymousConnections replaces the shard's connections, unless it is nil.
+	anonymousConnections []*connection
+	onFinish             func(record.Outcome)
 }
 
 // worker sends Poisson arrivals from wallets that no other worker uses.
@@ -118,7 +125,7 @@ func (w *worker) startPayment(scheduledAt int64, memoBytes int) {
 	connectionCount := len(w.shard.sendConnections)
 	p := &payment{call: record.Call{ScheduledAt: scheduledAt, IsSync: w.random.Float64() < syncShare}}
 	if draw < unfundedShare {
-		p.call.Sender = uint32(w.shard.plan.WalletCount + w.random.IntN(1<<20))
+		p.call.Sender = uint32(w.shard.plan.WalletCount + len(w.shard.plan.IntentWallets) + w.random.IntN(1<<20))
 		w.sendPayment(w.completePayment(p, 0), w.random.IntN(connectionCount))
 		return
 	}
@@ -191,7 +198,9 @@ func (w *worker) sendPayment(p *payment, connectionIndex int) {
 	p.attemptCount++
 	w.shard.activeCallCount.Add(1)
 	connections := w.shard.sendConnections
-	if record.UsesProvisionalPath(p.call.Sender) {
+	if p.anonymousConnections != nil {
+		connections = p.anonymousConnections
+	} else if record.UsesProvisionalPath(p.call.Sender) {
 		connections = w.shard.provisionalConnections
 	}
 	for offset := range connections {
@@ -242,7 +251,12 @@ func classifyReply(call *record.Call, answer reply) record.Outcome {
 func (w *worker) handleReply(p *payment, node int, answer reply) {
 	call := p.call
 	call.Node, call.SentAt, call.AnsweredAt = uint16(node), answer.sentAt, answer.answeredAt
-	call.Outcome = classifyReply(&call, answer)
+	if p.intent == nil {
+		call.Outcome = classifyReply(&call, answer)
+	} else {
+		call.Outcome = classifyIntentReply(&call, answer)
+		w.shard.recordIntentAnswer(p, call, answer)
+	}
 	record.AppendRows(w.shard.writer, record.CallsFile, call)
 	if call.Outcome == record.OutcomeUndocumented {
 		w.shard.writer.AppendJSON(record.ProbesFile, newProbe(call, node, "send", answer))
@@ -255,8 +269,11 @@ func (w *worker) handleReply(p *payment, node int, answer reply) {
 		})
 		return
 	}
-	if call.Outcome.IsAccepted() && p.wallet != nil {
-		w.shard.sampleProbes(call)
+	if call.Outcome.IsAccepted() && (p.wallet != nil || p.intent != nil) {
+		w.shard.sampleProbes(call, p.intent)
+	}
+	if call.Outcome.IsSequenced() && p.intent != nil && w.shard.accessProber != nil {
+		w.shard.accessProber.sampleIntent(p.intent)
 	}
 	w.finishPayment(p, call.Outcome, answer.answeredAt)
 	w.shard.activeCallCount.Add(-1)
@@ -265,7 +282,13 @@ func (w *worker) handleReply(p *payment, node int, answer reply) {
 func (w *worker) finishPayment(p *payment, outcome record.Outcome, answeredAt int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if p.isRepeat && outcome.IsSequenced() && outcome != record.OutcomeFinal && w.openPayments[p.call.ID] == nil {
+		w.openPayments[p.call.ID] = &openPayment{payment: p, callCount: 1}
+	}
 	w.updateOpenPayment(p, outcome, answeredAt)
+	if p.onFinish != nil {
+		p.onFinish(outcome)
+	}
 	sender := p.wallet
 	if sender == nil {
 		return

@@ -45,13 +45,14 @@ func (s *shard) startObserver(ctx context.Context, node int) {
 		go o.pollProvisionalBlocks(ctx, openConnections(ctx, cluster, []int{node}, "/provisional")[0])
 	}
 	go o.pollStatus(ctx, interval)
-	voids := &connection{url: cluster.Nodes[node].WSURL, timeout: 2 * statusTimeout}
+	voids := &connection{node: node, url: cluster.GetSocketURL(node, ""), timeout: 2 * statusTimeout}
 	go voids.keepConnected(ctx)
 	go o.pollVoids(ctx, voids)
 }
 
 func (o *observer) pollStatus(ctx context.Context, interval time.Duration) {
-	c := &connection{url: o.shard.plan.Cluster.Nodes[o.node].WSURL + "/provisional", timeout: statusTimeout}
+	url := o.shard.plan.Cluster.GetSocketURL(o.node, "/provisional")
+	c := &connection{node: o.node, url: url, timeout: statusTimeout}
 	var isSubscribed atomic.Bool
 	c.onConnect = func() { isSubscribed.Store(false) }
 	c.onNotification = func(header gjson.Result) {

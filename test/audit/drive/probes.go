@@ -61,17 +61,40 @@ func (s *shard) startProbe(call record.Call, method string, onReply func(reply))
 }
 
 // sampleProbes reads a sample of the accepted payments back, with each method and after each of probeDelays.
-func (s *shard) sampleProbes(call record.Call) {
+// intent is nil for the plain load.
+func (s *shard) sampleProbes(call record.Call, intent *record.Intent) {
 	if rand.Float64() >= min(0.03, probedPaymentsPerSecond/s.plan.Rate) {
 		return
 	}
-	for _, delay := range probeDelays {
-		time.AfterFunc(rand.N(delay), func() {
-			for _, method := range probeMethods {
+	startProbes := func() {
+		for _, method := range probeMethods {
+			if method != record.MethodNonce || intent == nil {
 				s.startProbe(call, method, nil)
+			} else if intent.NonceKey != record.ExpiringNonceKey {
+				s.startKeyNonceProbe(call, intent)
 			}
-		})
+		}
 	}
+	for _, delay := range probeDelays {
+		time.AfterFunc(rand.N(delay), startProbes)
+	}
+	if s.plan.RetentionBlocks > 0 {
+		time.AfterFunc(s.drawExpiryDelay(), startProbes)
+	}
+}
+
+// startKeyNonceProbe records the pending nonce of an intent's key, as if eth_getTransactionCount had given it.
+func (s *shard) startKeyNonceProbe(call record.Call, intent *record.Intent) {
+	c := s.pickReadConnection()
+	read := record.Operation{Function: record.GetNonce, From: intent.Sender, Key: intent.NonceKey}
+	method, parameters := encodeStateRead(read, "pending")
+	c.startCall(method, parameters, func(answer reply) {
+		probe := newProbe(call, c.node, record.MethodNonce, answer)
+		if nonce := parseStateValue(read, answer); nonce != nil {
+			probe.Result = json.RawMessage(`"` + nonce.String() + `"`)
+		}
+		s.writer.AppendJSON(record.ProbesFile, probe)
+	})
 }
 
 // trackPayment registers p before its callCount calls are sent, because its seal can arrive before their answers.
@@ -99,6 +122,9 @@ func (w *worker) updateOpenPayment(p *payment, outcome record.Outcome, answeredA
 // closePayment ends the tracking of a payment that is final or rejected.
 func (s *shard) closePayment(id record.PaymentID) {
 	index := int(id>>32) - s.options.Shard*maxWorkerCount
+	if id.IsIntent() && s.intents != nil {
+		index = len(s.workers) - 1
+	}
 	if index < 0 || index >= len(s.workers) {
 		return
 	}
@@ -111,6 +137,10 @@ func (s *shard) closePayment(id record.PaymentID) {
 		repeat := &payment{call: open.payment.call, parameters: open.payment.parameters}
 		repeat.call.ScheduledAt = 0
 		w.sendPayment(repeat, rand.IntN(len(s.sendConnections)))
+		if delay := s.drawExpiryDelay(); s.plan.RetentionBlocks > 0 && s.isDuringLoad(delay) {
+			lateRepeat := &payment{call: repeat.call, parameters: repeat.parameters}
+			time.AfterFunc(delay, func() { w.sendPayment(lateRepeat, rand.IntN(len(s.sendConnections))) })
+		}
 	}
 }
 
@@ -137,7 +167,8 @@ func (s *shard) pollOverduePayments(ctx context.Context) {
 		for _, w := range s.workers {
 			for _, call := range w.listOpenPayments(record.Now()-int64(overdueAge), min(maxOverduePolls, int(s.plan.Rate)/4+1)/len(s.workers)+1) {
 				s.startProbe(call, record.MethodStatus, func(answer reply) {
-					if answer.result.Get("status").Str == "rejected" {
+					status := answer.result.Get("status").Str
+					if status == "rejected" || status == "final" && call.ID.IsIntent() {
 						s.closePayment(call.ID)
 					}
 				})

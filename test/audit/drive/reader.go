@@ -58,7 +58,7 @@ func (s *stream) encodeParameters() string {
 func (s *stream) readSession(ctx context.Context, node int) (shouldResume bool) {
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout+rand.N(maxSessionDuration))
 	defer cancel()
-	socket, err := dialSocket(ctx, s.cluster.Nodes[node].WSURL)
+	socket, err := dialSocket(ctx, s.cluster.GetSocketURL(node, ""))
 	if err != nil {
 		return true
 	}
@@ -97,6 +97,8 @@ func (s *stream) readSession(ctx context.Context, node int) (shouldResume bool) 
 type openBlock struct {
 	hashes   []common.Hash
 	payments []record.ChainPayment
+	// onHoldExpiry may be nil.
+	onHoldExpiry func(index uint32, raw []byte)
 }
 
 // applyEvent returns the record of a batch, seal or void, and the payments that a seal made final.
@@ -110,6 +112,9 @@ func (b *openBlock) applyEvent(eventType string, event gjson.Result) (record.Rea
 			hash := crypto.Keccak256Hash(raw)
 			id, gas := parsePayment(raw)
 			position := record.Position{Block: entry.Position.Block, Index: uint32(len(b.hashes))}
+			if id == record.HoldExpiryID && b.onHoldExpiry != nil {
+				b.onHoldExpiry(position.Index, raw)
+			}
 			b.hashes = append(b.hashes, hash)
 			b.payments = append(b.payments, record.ChainPayment{ID: id, HashPrefix: record.GetHashPrefix(hash), Position: position, Gas: gas})
 			entry.Count++

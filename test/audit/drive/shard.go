@@ -3,9 +3,11 @@ package drive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +52,13 @@ type shard struct {
 	provisionalConnections        []*connection
 	nonceReads                    chan nonceRead
 	skippedCount, activeCallCount atomic.Int64
+	firstReader                   *reader
+	// endHeight is the block that every reader must reach. It is set before they are stopped.
+	endHeight uint32
+	// Only shard 0 has these, and each only if the plan has that feature. The worker of intents is the last of workers.
+	intents         *intentWorker
+	accessProber    *accessProber
+	storageObserver *storageObserver
 }
 
 // RunShard sends and records one shard of the plan in directory. If ctx ends early, the record so far is kept.
@@ -77,7 +86,10 @@ func RunShard(ctx context.Context, directory string, options Options) error {
 	for index := range workerCount {
 		s.workers = append(s.workers, newWorker(s, index, workerCount))
 	}
-	s.driveCluster(ctx, shardRate)
+	if err := s.addFeatures(); err != nil {
+		return errors.Join(err, writer.Close())
+	}
+	s.driveCluster(ctx, shardRate/float64(workerCount))
 	if err := writer.Close(); err != nil || ctx.Err() != nil {
 		return fmt.Errorf("the record in %s is incomplete: %w", shardDirectory, cmp.Or(err, ctx.Err()))
 	}
@@ -85,7 +97,30 @@ func RunShard(ctx context.Context, directory string, options Options) error {
 	return record.WriteJSON(filepath.Join(shardDirectory, record.SummaryFile), summary)
 }
 
-func (s *shard) driveCluster(ctx context.Context, shardRate float64) {
+// addFeatures prepares the intents, the access probes and the observer of the storage.
+func (s *shard) addFeatures() (err error) {
+	if s.options.Shard != 0 {
+		return nil
+	}
+	if s.plan.IntentRate > 0 {
+		s.intents = &intentWorker{worker: &worker{shard: s, openPayments: map[record.PaymentID]*openPayment{}}}
+		s.workers = append(s.workers, s.intents.worker)
+	}
+	if s.plan.Access != nil {
+		s.accessProber, err = newAccessProber(s)
+	}
+	if s.plan.HistoryURL != "" && err == nil {
+		s.storageObserver, err = newStorageObserver(s.plan.HistoryURL)
+	}
+	return err
+}
+
+// isDuringLoad reports whether the load still runs after delay.
+func (s *shard) isDuringLoad(delay time.Duration) bool {
+	return record.Now()+int64(delay) < s.plan.StartAt+int64(s.plan.Duration)
+}
+
+func (s *shard) driveCluster(ctx context.Context, ratePerWorker float64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes := s.plan.Cluster.ListIndexes(record.Gateway, record.Producer)
@@ -102,26 +137,42 @@ func (s *shard) driveCluster(ctx context.Context, shardRate float64) {
 			s.startObserver(ctx, node)
 		}
 	}
+	if s.storageObserver != nil {
+		go s.storageObserver.pollHeight(ctx, s.writer)
+	}
+	if anonymous := s.plan.Cluster; s.accessProber != nil {
+		go s.accessProber.probeExpiringTokens(ctx)
+		anonymous.Token = ""
+		s.intents.anonymousConnections = [][]*connection{
+			openConnections(ctx, anonymous, nodes, ""), openConnections(ctx, anonymous, nodes, "/provisional"),
+		}
+	}
 	readerContext, stopReaders := context.WithCancel(ctx)
 	defer stopReaders()
 	var readerGroup, workerGroup sync.WaitGroup
 	readers := s.startReaders(readerContext, &readerGroup)
+	intentReaders := s.startIntentReaders(readerContext, &readerGroup)
 	for index, w := range s.workers {
-		workerGroup.Go(func() { w.generateLoad(ctx, shardRate/float64(len(s.workers)), s.options.Shard == 0 && index == 0) })
+		if s.intents != nil && w == s.intents.worker {
+			workerGroup.Go(func() { s.intents.generateIntents(ctx) })
+		} else {
+			workerGroup.Go(func() { w.generateLoad(ctx, ratePerWorker, s.options.Shard == 0 && index == 0) })
+		}
 	}
 	workerGroup.Wait()
 
 	drainContext, stopDrain := context.WithTimeout(ctx, drainTimeout)
 	defer stopDrain()
 	waitUntil(drainContext, s.isDrained)
-	endHeight := readers[0].height.Load()
-	for _, r := range readers {
-		waitUntil(drainContext, func() bool { return r.height.Load() > endHeight })
+	s.endHeight = readers[0].height.Load()
+	for _, r := range slices.Concat(readers, intentReaders) {
+		waitUntil(drainContext, func() bool { return r.height.Load() > s.endHeight })
 	}
 	stopReaders()
 	readerGroup.Wait()
+	end := record.Position{Block: s.endHeight}
 	for _, r := range readers {
-		r.recordEvent(0, record.ReaderEvent{At: record.Now(), Type: "end", Position: record.Position{Block: endHeight}})
+		r.recordEvent(0, record.ReaderEvent{At: record.Now(), Type: "end", Position: end})
 	}
 	// Every call ends by its timeout, and the record needs each of them.
 	waitUntil(ctx, func() bool { return s.activeCallCount.Load() == 0 })
@@ -151,10 +202,25 @@ func (s *shard) newReader(kind string, index int) *reader {
 	return &reader{shard: s, name: fmt.Sprintf("shard-%d/%s-%d", s.options.Shard, kind, index)}
 }
 
+// startIntentReaders follows a sponsor, a customer, a wallet that gets frozen and a passkey's. The token covers them.
+func (s *shard) startIntentReaders(ctx context.Context, group *sync.WaitGroup) (readers []*reader) {
+	if s.intents == nil {
+		return nil
+	}
+	for _, index := range []int{assetCount + 1, IntentWalletCount / 2, IntentWalletCount - 1, IntentWalletCount} {
+		r := s.newReader("intents", index)
+		address := getWalletAddress(getIntentWallet(s.plan, index-index%coveredWalletStride))
+		readers = append(readers, r)
+		group.Go(func() { r.readIntentStream(ctx, address) })
+	}
+	return readers
+}
+
 // startReaders returns the readers that run to the end. The first one closes the shard's final payments.
 func (s *shard) startReaders(ctx context.Context, group *sync.WaitGroup) []*reader {
 	readers := []*reader{s.newReader("sequence", 0)}
 	first := readers[0]
+	s.firstReader = first
 	group.Go(func() { first.readSequence(ctx, 1, math.MaxUint32, s.closePayment) })
 	for index := range s.options.ExtraReaderCount {
 		r := s.newReader("sequence", index+1)

@@ -33,6 +33,11 @@ func getWalletAddress(wallet uint32) common.Address {
 	if address, isCached := walletAddresses.Load(wallet); isCached {
 		return address.(common.Address)
 	}
+	if wallet >= firstPasskeyWallet {
+		_, coordinates := getPasskey(wallet)
+		walletAddresses.Store(wallet, common.BytesToAddress(crypto.Keccak256(coordinates)))
+		return getWalletAddress(wallet)
+	}
 	key, err := crypto.ToECDSA(crypto.FromECDSA(getWalletKey(wallet)))
 	if err != nil {
 		panic(err) // A hash is a valid key with probability 1 - 2^-128.
@@ -71,6 +76,9 @@ func signPayment(genesis record.Genesis, call *record.Call, memoBytes int) []byt
 
 // parsePayment returns the ID and the gas limit of an encoded transaction, or zeros if it is not a payment of the audit.
 func parsePayment(raw []byte) (id record.PaymentID, gas uint32) {
+	if len(raw) > 0 && raw[0] == envelopeType {
+		return parseEnvelopeID(raw), 0
+	}
 	gasFieldIndex := 2
 	if len(raw) > 0 && raw[0] <= types.DynamicFeeTxType {
 		gasFieldIndex += int(raw[0]) // Type 1 adds the chain ID, and type 2 also the tip.
@@ -81,10 +89,12 @@ func parsePayment(raw []byte) (id record.PaymentID, gas uint32) {
 		_, _, fields, err = rlp.Split(fields)
 	}
 	gasLimit, fields, gasError := rlp.SplitUint64(fields)
-	_, fields, receiverError := rlp.SplitString(fields)
+	receiver, fields, receiverError := rlp.SplitString(fields)
 	value, _, valueError := rlp.SplitUint64(fields)
 	if err != nil || gasError != nil || receiverError != nil || valueError != nil {
 		return 0, 0
+	} else if gasLimit == 0 && common.BytesToAddress(receiver) == record.HoldsAddress {
+		return record.HoldExpiryID, 0
 	}
 	return record.PaymentID(value), uint32(gasLimit)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,6 +28,38 @@ type disclosedTransfer struct {
 	Siblings        []common.Hash
 }
 
+// Transfer is one movement of money, as docs/formats/wire.md commits to it.
+type Transfer struct {
+	From, To, Asset common.Address
+	Value           *big.Int
+	Memo            []byte
+}
+
+func (t Transfer) computeLeaf(salt common.Hash) common.Hash {
+	value, memoHash := common.BigToHash(t.Value), sha256.Sum256(t.Memo)
+	return sha256.Sum256(slices.Concat(
+		[]byte("zanzibar transfer"), salt[:], t.From[:], t.To[:], t.Asset[:], value[:], memoHash[:]))
+}
+
+func hashPayment(hash common.Hash, transferCount uint32, root common.Hash) common.Hash {
+	count := binary.BigEndian.AppendUint32(nil, transferCount)
+	return sha256.Sum256(slices.Concat([]byte("zanzibar payment"), hash[:], count, root[:]))
+}
+
+// ComputeSaltSeed returns the seed of the salts of a signed transaction's transfers.
+func ComputeSaltSeed(raw []byte) common.Hash {
+	return sha256.Sum256(slices.Concat([]byte("zanzibar salt"), raw))
+}
+
+// ComputePaymentLeaf returns the leaf in its block of a payment that is no plain transfer.
+func ComputePaymentLeaf(hash, saltSeed common.Hash, transfers []Transfer) common.Hash {
+	leaves := make([]common.Hash, len(transfers))
+	for index, transfer := range transfers {
+		leaves[index] = transfer.computeLeaf(sha256.Sum256(binary.BigEndian.AppendUint32(saltSeed[:], uint32(index))))
+	}
+	return hashPayment(hash, uint32(len(transfers)), ComputeRoot(leaves))
+}
+
 // computeLeaf returns the leaf of the payment in its block, if each disclosed transfer leads to the root of all.
 func (c claim) computeLeaf() (common.Hash, error) {
 	all := c.Transfers
@@ -40,15 +73,12 @@ func (c claim) computeLeaf() (common.Hash, error) {
 		if d.Value == nil || position > 0 && d.Index <= all.Disclosed[position-1].Index {
 			return common.Hash{}, fmt.Errorf("transfer %d has no value, or its index does not ascend", d.Index)
 		}
-		value := common.BigToHash(d.Value.ToInt())
-		memoHash := sha256.Sum256(d.Memo)
-		leaf := sha256.Sum256(slices.Concat(
-			[]byte("zanzibar transfer"), d.Salt[:], d.From[:], d.To[:], d.Asset[:], value[:], memoHash[:]))
+		transfer := Transfer{From: d.From, To: d.To, Asset: d.Asset, Value: d.Value.ToInt(), Memo: d.Memo}
+		leaf := transfer.computeLeaf(d.Salt)
 		root, err := foldPath(leaf, uint64(d.Index), uint64(all.Count), d.Siblings)
 		if err != nil || root != all.Root {
 			return common.Hash{}, fmt.Errorf("the path of transfer %d does not lead to the root %s", d.Index, all.Root)
 		}
 	}
-	count := binary.BigEndian.AppendUint32(nil, uint32(all.Count))
-	return sha256.Sum256(slices.Concat([]byte("zanzibar payment"), c.TransactionHash[:], count, all.Root[:])), nil
+	return hashPayment(c.TransactionHash, uint32(all.Count), all.Root), nil
 }

@@ -33,6 +33,13 @@ const (
 	HistoryFile     = "history.jsonl"
 	StallsFile      = "stalls.jsonl"
 	FaultsFile      = "faults.jsonl"
+
+	IntentsFile       = "intents.jsonl"
+	IntentAnswersFile = "intent-answers.jsonl"
+	StateReadsFile    = "state-reads.jsonl"
+	ListingsFile      = "listings.jsonl"
+	AccessFile        = "access.jsonl"
+	UploadsFile       = "uploads.jsonl"
 )
 
 const (

@@ -21,6 +21,8 @@ const (
 	Broker   = "broker"
 	Gateway  = "gateway"
 	Verifier = "verifier"
+	// Storage is the role and the name of the object storage, which takes the faults kill and pause.
+	Storage = "storage"
 )
 
 // Node is an element of "nodes" in devnet.json.
@@ -34,6 +36,16 @@ type Node struct {
 // Cluster has the shape of devnet.json. Other records name a node by its index in Nodes.
 type Cluster struct {
 	Nodes []Node `json:"nodes"`
+	// Token is sent to each node of a private chain. That of a plan is an operator token.
+	Token string `json:"token,omitempty"`
+}
+
+// GetSocketURL returns the WebSocket URL of path on a node, with the token.
+func (c Cluster) GetSocketURL(node int, path string) string {
+	if c.Token == "" {
+		return c.Nodes[node].WSURL + path
+	}
+	return c.Nodes[node].WSURL + path + "?token=" + c.Token
 }
 
 // ListIndexes returns the indexes of the nodes that have one of the roles.
@@ -63,6 +75,7 @@ type Genesis struct {
 	ChainID                   int64           `json:"chainId"`
 	BlockIntervalMilliseconds int64           `json:"blockIntervalMilliseconds"`
 	BaseFee                   uint64          `json:"baseFee"`
+	Authority                 common.Address  `json:"authority"`
 	ProducerKeys              []hexutil.Bytes `json:"producerKeys"`
 	BrokerKeys                []hexutil.Bytes `json:"brokerKeys"`
 }
@@ -77,6 +90,15 @@ type Plan struct {
 	Rate        float64 // Payments per second of all shards together.
 	WalletCount int
 	ShardCount  int
+	// IntentRate is the number of intents per second, which shard 0 sends beside Rate.
+	IntentRate float64
+	// IntentWallets are the funded wallets of the intents. They follow the WalletCount wallets of the plain load.
+	IntentWallets []common.Address
+	// Access is nil on a public chain.
+	Access *Access
+	// HistoryURL is empty without an object storage. Only with one may the producers have a retention.
+	HistoryURL      string
+	RetentionBlocks uint32
 }
 
 // Summary is written when a shard ends. A shard without one is incomplete.
@@ -105,6 +127,8 @@ const (
 	OutcomeNonceTooLow
 	OutcomeNonceTooHigh
 	OutcomeUnfunded
+	OutcomeDeclined     // Error -32000 or 6 for an intent.
+	OutcomeOtherHash    // An answer about the same intent under another hash.
 	OutcomeUndocumented // An answer that the API does not define for a well-formed payment.
 	OutcomeAccepted     // The hash, or error 4.
 	OutcomePreconfirmed
@@ -125,7 +149,7 @@ func UsesProvisionalPath(sender uint32) bool { return sender%2 == 1 }
 type Call struct {
 	ID                              PaymentID
 	Hash                            common.Hash
-	Sender, Receiver, Nonce         uint32 // A sender from Plan.WalletCount on has no funds.
+	Sender, Receiver, Nonce         uint32 // A plain sender from Plan.WalletCount on has no funds.
 	ScheduledAt, SentAt, AnsweredAt int64
 	Position                        Position
 	BlockHashPrefix                 uint64
@@ -151,6 +175,9 @@ type Block struct {
 	PaymentCount uint32
 	// ProducerHashes has each producer's answer for this height, or a zero hash if it gave none.
 	ProducerHashes []common.Hash
+	// With intents, Hashes has those of all payments, and HoldExpiries the transactions with HoldExpiryID by index.
+	Hashes       []common.Hash            `json:",omitempty"`
+	HoldExpiries map[uint32]hexutil.Bytes `json:",omitempty"`
 }
 
 // Mark is a void mark.
@@ -270,6 +297,12 @@ type HistoryHealth struct {
 	Node                                                 int
 	At                                                   int64
 	ScrubAgeSeconds, CorruptFileCount, MissingBlockCount float64
+}
+
+// Upload is a listing of the object storage, which had every block up to Height.
+type Upload struct {
+	SentAt int64
+	Height uint32
 }
 
 // Stall is an interval in which a rig process was not scheduled, so that its timestamps are late.

@@ -59,6 +59,16 @@ func NewDevnetExecutor(executable, auditExecutable, devnetDirectory string) Exec
 	}
 }
 
+// RouteStorageFaults returns an executor that gives the faults of the object storage to storage, and the rest to nodes.
+func RouteStorageFaults(storage, nodes Executor) Executor {
+	return func(action string, fault Fault) ([]string, error) {
+		if fault.IsOnStorage() {
+			return storage(action, fault)
+		}
+		return nodes(action, fault)
+	}
+}
+
 // applier runs a schedule. Commands take time, so a fault can last longer than scheduled. Each fault therefore passes
 // the guard again at its real start, against the faults that are active and the real times of those that have ended.
 // A fault that is refused is skipped, never postponed.

@@ -4,6 +4,8 @@ package schedule
 import (
 	"slices"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
 // Kind names a fault. The README describes how each is applied and undone.
@@ -66,6 +68,9 @@ func (f Fault) HasLink(first, second string) bool {
 	return first != second && (slices.Contains(f.Nodes, first) && slices.Contains(f.Peers, second) ||
 		slices.Contains(f.Nodes, second) && slices.Contains(f.Peers, first))
 }
+
+// IsOnStorage reports whether the fault is an outage of the object storage.
+func (f Fault) IsOnStorage() bool { return slices.Contains(f.Nodes, record.Storage) }
 
 func (f Fault) overlaps(other Fault, margin time.Duration) bool {
 	return f.StartMilliseconds < other.EndMilliseconds+margin.Milliseconds() && other.StartMilliseconds < f.EndMilliseconds+margin.Milliseconds()

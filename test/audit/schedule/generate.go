@@ -12,12 +12,13 @@ import (
 const (
 	startMargin = 3 * time.Second
 	// A schedule has one of each episode in each of these intervals, if it fits.
-	producerLossInterval = 110 * time.Second
-	soloLossInterval     = 150 * time.Second
-	corruptionInterval   = 200 * time.Second
-	voidInterval         = 55 * time.Second
-	logOutageInterval    = 60 * time.Second
-	totalOutageInterval  = 240 * time.Second
+	producerLossInterval  = 110 * time.Second
+	soloLossInterval      = 150 * time.Second
+	corruptionInterval    = 200 * time.Second
+	voidInterval          = 55 * time.Second
+	logOutageInterval     = 60 * time.Second
+	storageOutageInterval = 70 * time.Second
+	totalOutageInterval   = 240 * time.Second
 	// voidLeadTime has no other fault, so that the peers are preconfirming when a void episode starts.
 	voidLeadTime         = 2 * time.Second
 	maxPlacementAttempts = 200
@@ -60,6 +61,9 @@ func Generate(cluster record.Cluster, options Options) []Fault {
 	g.addEpisodes(logOutageInterval, g.drawLogOutage)
 	g.addEpisodes(totalOutageInterval, g.drawTotalOutage)
 	g.addEpisodes(options.MeanGap, g.drawRandomFault)
+	if len(cluster.ListNames(record.Storage)) > 0 {
+		g.addEpisodes(storageOutageInterval, g.drawStorageOutage)
+	}
 	slices.SortStableFunc(g.faults, func(a, b Fault) int { return cmp.Compare(a.StartMilliseconds, b.StartMilliseconds) })
 	return g.faults
 }
@@ -165,6 +169,11 @@ func (g *generator) drawVoid() []Fault {
 func (g *generator) drawLogOutage() []Fault {
 	majority, _ := g.drawSubset(g.brokers, len(g.brokers)/2+1)
 	return []Fault{{Kind: drawOne(g, Kill, Pause, PowerLoss), Nodes: majority, EndMilliseconds: g.drawBetween(2000, 6000)}}
+}
+
+func (g *generator) drawStorageOutage() []Fault {
+	nodes := []string{record.Storage}
+	return []Fault{{Kind: drawOne(g, Kill, Pause), Nodes: nodes, EndMilliseconds: g.drawBetween(5000, 35_000)}}
 }
 
 func (g *generator) drawTotalOutage() []Fault {

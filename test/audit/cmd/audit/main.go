@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/test/audit/check"
 	"github.com/zamora-pay/zanzibar/test/audit/drive"
@@ -53,6 +54,10 @@ func newPlanCommand(directory *string) *cobra.Command {
 	meanGap := flags.Duration("fault-gap", 5*time.Second, "the mean time between random faults")
 	kindNames := flags.StringSlice("faults", []string{"devnet"}, "the kinds of faults, or devnet, all or none")
 	fixedPath := flags.String("fixed-faults", "", "a file in the shape of schedule.json, with faults around which the others are drawn")
+	flags.Float64Var(&plan.IntentRate, "intent-rate", 0, "additional payments per second of all payment types")
+	tokenKeyPath := flags.String("token-key", "", "the Ed25519 key that signs the tokens of a private chain")
+	flags.StringVar(&plan.HistoryURL, "history-url", "", "the producers' object storage, which then has outages")
+	flags.Uint32Var(&plan.RetentionBlocks, "retention", 0, "the producers' retention_blocks")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		kinds, kindsError := parseKinds(*kindNames)
 		var nodesError, genesisError error
@@ -67,6 +72,9 @@ func newPlanCommand(directory *string) *cobra.Command {
 		if len(plan.Cluster.ListNames(record.Producer)) != len(plan.Genesis.ProducerKeys) || len(plan.Cluster.ListNames(record.Broker)) != len(plan.Genesis.BrokerKeys) ||
 			len(plan.Cluster.ListNames(record.Gateway)) == 0 || len(plan.Genesis.ProducerKeys) == 0 {
 			return fmt.Errorf("%s must list a gateway, and every producer and broker of %s", *nodesPath, *genesisPath)
+		}
+		if err := planFeatures(command.Context(), &plan, *tokenKeyPath); err != nil {
+			return err
 		}
 		faults, err := readFixedFaults(*fixedPath, plan)
 		if err != nil {
@@ -83,6 +91,26 @@ func newPlanCommand(directory *string) *cobra.Command {
 		return errors.Join(record.WriteJSON(filepath.Join(*directory, record.PlanFile), plan), record.WriteJSON(filepath.Join(*directory, scheduleFile), faults))
 	}
 	return command
+}
+
+func planFeatures(ctx context.Context, plan *record.Plan, tokenKeyPath string) error {
+	switch {
+	case plan.RetentionBlocks > 0 && plan.HistoryURL == "":
+		return errors.New("--retention needs --history-url, because the collection reads every block")
+	case tokenKeyPath != "" && plan.IntentRate <= 0:
+		return errors.New("--token-key needs --intent-rate, because the access probes read the intents")
+	}
+	if plan.HistoryURL != "" {
+		plan.Cluster.Nodes = append(plan.Cluster.Nodes, record.Node{Name: record.Storage, Role: record.Storage})
+	}
+	if plan.IntentRate > 0 {
+		plan.WalletCount -= drive.IntentWalletCount
+		plan.IntentWallets = drive.ListIntentWallets(*plan)
+	}
+	if tokenKeyPath == "" {
+		return nil
+	}
+	return drive.PlanAccess(ctx, plan, tokenKeyPath)
 }
 
 func readFixedFaults(path string, plan record.Plan) ([]schedule.Fault, error) {
@@ -131,6 +159,7 @@ func newApplyCommand(directory *string) *cobra.Command {
 	devnetDirectory := command.Flags().String("devnet", "", "apply the faults to the devnet in this directory")
 	executable := command.Flags().String("zanzibar", "zanzibar", "the program for --devnet")
 	program := command.Flags().String("command", "", "apply the faults with this program")
+	storageProgram := command.Flags().String("storage-command", "", "apply the faults of the storage with this program")
 	command.MarkFlagsOneRequired("devnet", "command")
 	command.MarkFlagsMutuallyExclusive("devnet", "command")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -145,6 +174,9 @@ func newApplyCommand(directory *string) *cobra.Command {
 				return err
 			}
 			executor = schedule.NewDevnetExecutor(*executable, auditExecutable, *devnetDirectory)
+		}
+		if *storageProgram != "" {
+			executor = schedule.RouteStorageFaults(schedule.NewCommandExecutor(*storageProgram), executor)
 		}
 		return schedule.Apply(command.Context(), *directory, faults, executor)
 	}
@@ -185,6 +217,7 @@ func newCheckCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "check", Short: "Check the record against each promise", Args: cobra.NoArgs}
 	clockError := command.Flags().Duration("clock-error", 0, "the greatest difference between the clocks that wrote the record")
 	shouldCorrupt := command.Flags().Bool("corruptions", false, "also corrupt the record in memory, and require a report of each corruption")
+	jobCount := command.Flags().Int("jobs", 1, "the number of corruptions to check at once, each with its own memory")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		input, err := check.ReadInput(*directory)
 		if err != nil {
@@ -202,12 +235,17 @@ func newCheckCommand(directory *string) *cobra.Command {
 		if !*shouldCorrupt {
 			return errors.Join(errs...)
 		}
+		var group errgroup.Group
+		group.SetLimit(max(1, *jobCount))
 		for _, corruption := range check.ListCorruptions(report) {
-			err := corruption.RequireReport(input, report, *clockError)
-			fmt.Fprintf(command.OutOrStdout(), "corruption %q reported by %s: %t\n", corruption.Description, corruption.Check, err == nil)
-			errs = append(errs, err)
+			group.Go(func() error {
+				err := corruption.RequireReport(input, report, *clockError)
+				fmt.Fprintf(command.OutOrStdout(), "corruption %q reported by %s: %t\n",
+					corruption.Description, corruption.Check, err == nil)
+				return err
+			})
 		}
-		return errors.Join(errs...)
+		return errors.Join(append(errs, group.Wait())...)
 	}
 	return command
 }

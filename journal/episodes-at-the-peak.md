@@ -38,8 +38,8 @@ The episodes moved from the merge's start to its end. The guess that its CPU tim
 **Mapping the heaps at the start:** 1 GiB for each producer and 512 MiB for each gateway. On a new machine at 280,000/s the first four seconds had a p99 of 158, 153, 64 and 64 ms. The heaps then outgrew that memory,
 the system time rose to 10 cores, and the p99 to 761 ms. Four other runs were lost to steal time, and one on used memory showed no gain. Mapping all of it would give an idle devnet 15 GB, so nothing was kept.
 
-## Left to try
+## What followed
 
-- Smaller heaps. A gateway has about 1 GB at this rate, and a producer 1.4 GB.
+[The heap's page](heap.md#a-step-to-300000-paymentss-on-unused-memory) has smaller heaps, which did not help, and a mapping that is large enough.
 
 [Disk stalls](disk-stalls.md) has what was done about the snapshots, the merges and the discards.

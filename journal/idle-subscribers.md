@@ -58,3 +58,6 @@ The likely cause is that the heap's goal jumps when a small live heap grows unde
 
 Under this load a pause of the gateway of 3 s closed no connection. With the producers paused, the last one was closed after 15.8 s.
 A review found one bug, [api-36](bugs/api-36-resumed-phone-gets-no-checkpoint.md). Herds are in [polls-and-herds.md](polls-and-herds.md).
+
+That cause is [fixed](heap.md#a-goal-from-a-stale-percentage), but a herd of 13,000 at 4,000 a second still left 25 to 36 KiB resident for each, against 27 to 39 (three runs each on three busy cores).
+In one such run 266 MB were live during the herd and 100 after it, probably for the header buffers of the waiting handshakes. Waiting beneath TLS would save 2 KiB of stack, of 17, and so was not built.

@@ -135,3 +135,24 @@ One gateway with `rpc_tls` on four busy cores of a Xeon, over loopback. One run 
 
 With one request per payment at 5,000/s, HTTPS cost the gateway about 140 µs against 105. **The worst gap was its tail,** a p99 of 0.5 s against 15 ms: a handshake delays its request, so the next requests open more connections.
 With the bench's pool opened before the load, p99s of 394, 27 and 532 ms became 109, 50 and 34. The Go SDK kept only 64 idle connections, and so repeated handshakes: with 1,024, 200 concurrent wallets cost the gateway 0.76, 0.72 and 0.60 s instead of 1.43, 0.91 and 0.90.
+
+## Fewer allocations
+
+A profile of one gateway at 3,500/s was still flat: 17% in system calls, 12% in first checks of tokens, and 7% in allocations.
+
+| Change | Its own gain |
+| --- | --- |
+| The fill and the proof use the server's pooled result buffers. | By the profile, 2.7 KB for each payment |
+| The index's prefetch no longer uses `slices.Chunk`, which moved its caller's array to the heap. | 1 KiB for each payment that arrives alone |
+| A verified token is parsed in one pass. | `BenchmarkCheck`, a first use: 72, 67 and 74 µs became 55, 66 and 66, and 47 allocations 27. |
+
+Together they cut a gateway's allocations by a fifth. Its CPU time at 3,000/s on three busy cores did not change: 0.71, 0.70 and 0.74 cores against 0.71, 0.71 and 0.72.
+On 32 EPYC vCPUs, with the workload of the second measurement, on used memory and without steal time, alternately, two runs each. dcfa9a7f has changes of the producers too.
+
+| Build | p50, ms | p99, ms | Gateways, cores |
+| --- | --- | --- | --- |
+| f84128a9 | 27.7; 27.4 | 62; 64 | 12.9; 13.0 |
+| dcfa9a7f | 26.7; 25.7 | 60; 50 | 12.8; 12.7 |
+
+**JSON-RPC batches of 100 over HTTP cost no more CPU time than a WebSocket.** At 300,000/s for 15 s, f84128a9 confirmed 296,000/s, with 8.0 cores in the gateways against 8.2. The p50 was 60 ms against 36, and the p99 235 against 110.
+That is one run each, with about 20 core-seconds of steal time. A batch is answered with its slowest payment, and concurrent batches reorder a sender's nonces, which probably explains the gap.

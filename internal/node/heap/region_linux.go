@@ -25,7 +25,7 @@ const (
 	hugePageBytes  = 2 << 20
 	// populatePeriod is the time between two comparisons of the mapped pages with the heap's size.
 	populatePeriod = 250 * time.Millisecond
-	// maxMarginBytes bounds the pages that are mapped ahead of the heap, which a few large requests would otherwise inflate.
+	// maxMarginBytes bounds the pages that are mapped ahead of the heap, which a few large requests would inflate.
 	maxMarginBytes = 256 << 20
 	// strictOvercommit is the value of vm.overcommit_memory at which unused address space counts as memory.
 	strictOvercommit = "2"
@@ -150,7 +150,8 @@ func (r Region) Populate(ctx context.Context, peakBytes uint64) error {
 		populatedBytes = min(populatedBytes, neededBytes)
 		for ; populatedBytes < neededBytes && ctx.Err() == nil; populatedBytes += hugePageBytes {
 			// The call changes no contents. Each is short, because it blocks other changes of the address space.
-			_, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+populatedBytes, hugePageBytes, unix.MADV_POPULATE_WRITE)
+			address := r.start + populatedBytes
+			_, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE)
 			if errno != 0 && errno != unix.EINTR {
 				return fmt.Errorf("madvise(MADV_POPULATE_WRITE), which needs Linux 5.14: %w", errno)
 			}

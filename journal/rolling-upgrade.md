@@ -50,3 +50,26 @@ A model that had written none of this ran real processes on four shared vCPUs, e
 
 The builds of the second and third run saved a snapshot every 16,000 payments, a delta every 3,000 and a block file every 8 blocks, so that a short run had all of them.
 Reading the script found [ops-46](bugs/ops-46-upgrade-misses-lost-nodes.md).
+
+## The limit of 300 ms stays in the test
+
+`TestRollingUpgradeAndItsRollbackInterruptNoPayment` bounds the pause, and once measured 230 ms. Moving the bound to `BenchmarkRollingUpgrade` was considered, and rejected.
+CI does not run that benchmark, and it does not run `upgrade_nodes`. The test's other checks, no void and no failed payment, would pass with a pause of seconds, so the move would be no replacement as strict.
+Three more runs on three Xeon vCPUs, the first beside another cluster, had 111, 106 and 154 ms.
+
+## Data of the three releases, written under load
+
+Each release created a chain of eight nodes with its own `init`, each node in a network namespace. It ran 1,000 payments/s among 5,000 wallets for about 80 blocks, with a SIGKILL of a producer and a broker, and a backup.
+A payroll and then all nodes were killed under load. This build took over with `upgrade_nodes --full-stop`, and the chains with a payroll activated protocol version 2. At last every disk was erased, and the chain recovered from the old backup alone.
+
+| Unchanged after the upgrade | 3f0ec94 | d2651fa | 872b478 |
+| --- | --- | --- | --- |
+| Blocks | 76 of 76 | 88 of 88 | 83 of 83 |
+| Positions that a client was given | 957 of 957 | 942 of 942 | 656 of 656 |
+| Saved proofs that verify | 240 of 240 | 320 of 320 | 237 of 237 |
+| Cursors that resume exactly | 158 of 158 | 168 of 168 | 132 of 132 |
+| Payouts that were paid once | no journal | 12,000 of 12,000 | 4,000 of 4,000 |
+| Preconfirmations that are still served | 238 of 240 | 235 of 236 | 164 of 164 |
+| Blocks from the backup alone | 66 of 66 | 67 of 67 | 69 of 69 |
+
+The three missing preconfirmations are of the block that was open at the kill: those releases stored the acks only once a block was final. `zanzibar_getPaymentProof` still proves those payments. No run had a retention.

@@ -99,6 +99,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [cost-of-the-seams](cost-of-the-seams.md): What the new messages, formats and executor cost.
 - [batch-pacing](batch-pacing.md): When the leader cuts a batch.
 - [leader-pipeline](leader-pipeline.md): Taking work off the leader's loop.
+- [leader-loop](leader-loop.md): Reordered nonces, 500 million accounts, and the stages of token transfers.
 - [producer-execution](producer-execution.md): A producer's work per payment, besides signatures.
 - [producer-cpu-time](producer-cpu-time.md): The producers' CPU time, and the tail after a seal.
 - [signature-checks](signature-checks.md): Key hints against verifiers.

@@ -199,6 +199,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-55 | fixed | [a candidate waited 2 s for a voter whose disk hung](bugs/promise-55-candidate-waits-for-a-hung-voter.md) |
 | promise-56 | fixed | [a starting producer with a slow disk opened a solo epoch in every step](bugs/promise-56-solo-epochs-of-a-slow-disk.md) |
 | promise-57 | fixed | [a flood of new accounts starves the nonces 1 to 15](bugs/promise-57-low-nonces-starve.md) |
+| promise-58 | fixed | [a claim of a dead leader delayed the takeover of five producers](bugs/promise-58-relay-of-a-dead-leader.md) |
+| promise-59 | open | [slow survivors prolong the loss of two producers beyond 500 ms](bugs/promise-59-slow-survivors-prolong-a-takeover.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](bugs/api-3-fee-while-loading.md) |

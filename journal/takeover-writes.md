@@ -36,6 +36,25 @@ A candidate that heard the old leader again during those writes withdrew, althou
 
 In the runs that were read, the long pauses followed a heal or a resume, not a loss. In one, the log's round trip rose to 145 ms for all producers, and their breakers opened. The cause is in [promise-53](bugs/promise-53-late-log-gets-more-batches.md).
 
+## A sweep of double losses
+
+Each simulator run drew a pair of the five producers, a fault (kill, pause, wipe, or one of three cuts) and an instant of the block, half of them at the seal. In about a fifth the second loss came up to 250 ms after the first.
+The figure is the longest time between two preconfirmations, from the fault until over a second after the heal. Writes take 1 to 2 ms unless the row says otherwise. It is a sample, and the code of the sweep was not kept.
+
+| Survivors | Runs | Worst before, ms | Worst after [promise-58](bugs/promise-58-relay-of-a-dead-leader.md), ms |
+| --- | --- | --- | --- |
+| Fast | about 65 | 223 | not run |
+| All nodes stall for up to 30 ms, or the producers for up to 50 ms | about 130 | 298 | not run |
+| One disk is 40 ms slower, or all writes take 20 to 40 ms | about 130 | 339 | not run |
+| All have the full backoff | about 65 | 389 | not run |
+| The same, with writes of 20 to 40 ms | 60 | 522 (2 over 500) | 522 (2) |
+| One has the full backoff | 40 | 440 | 348 |
+| The same, with writes of 20 to 40 ms | 100 | 677 (11 over 500) | 677 (2), where the losses were 214 ms apart |
+| Each stalls for up to 150 ms | 120 | 596 (4 over 500) | 583 (2) |
+
+The first sweeps gave all survivors the same backoff, and showed only the cancelled handover. The second timeout needs unequal ones, which busy cores are likely to cause. That it caused the long pauses of real processes was not shown.
+What remains is [promise-59](bugs/promise-59-slow-survivors-prolong-a-takeover.md).
+
 ## Stalls of a live quorum
 
 On separate machines, an overloaded leader once went solo with every node up, and sealed a void mark. It held every batch that it had preconfirmed, and the next leader built on its block, so the mark voided nothing.

@@ -57,6 +57,9 @@ type Election struct {
 	// leaderSeenAt is the last time at which another producer led or was about to. lastLeader is that producer.
 	leaderSeenAt monotime.Time
 	lastLeader   uint8
+	// relay is the peer through which this producer last followed a leader, or nil. relayPromise was its promise then.
+	relay        *tracker.Peer
+	relayPromise uint64
 	promisedAt   monotime.Time
 	// handover is the epoch that this producer last handed over to.
 	handover uint64

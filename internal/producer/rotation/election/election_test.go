@@ -3,6 +3,7 @@ package election
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -266,4 +267,46 @@ func TestTakeoverOrderOfFive(t *testing.T) {
 	require.Equal(t, 1, e.getTakeoverIndex(e.Now, 0, probationRank), "an unfit producer follows the fit rival")
 	e.LeadSolo(1, "test")
 	require.Equal(t, 3, e.getTakeoverIndex(e.Now, 0, fitRank), "the last leader comes last")
+}
+
+// followRelay makes producer 2 the relay of producer 1, which this one has not heard for four timeouts.
+func (e testElection) followRelay(t *testing.T) {
+	e.receiveLeader(1)
+	e.Now += 4 * e.Timeouts.TakeoverTimeout
+	e.Answer(2, func(status *wire.PeerStatus) { status.Leader = 1 })
+	e.Answer(3, nil)
+	require.True(t, e.FollowLiveLeader(e.Now))
+	e.Now += time.Millisecond
+}
+
+func TestTakeoverIsDueOnceTheRelayHasTimedOut(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		relayPromise uint64
+		isDue        bool
+	}{
+		{"the relay has timed out", 0, true},
+		{"the relay has joined a handover", 9, false},
+	} {
+		e := newTestElection(5)
+		e.followRelay(t)
+		e.Answer(2, func(status *wire.PeerStatus) { status.Promised = test.relayPromise })
+		require.False(t, e.FollowLiveLeader(e.Now), test.name)
+		require.Equal(t, test.isDue, e.GetTakeoverTime(e.Now, 0, fitRank) <= e.Now, test.name)
+	}
+}
+
+// The relay has stopped, and its last status names a leader before the one that hands over.
+func TestClaimFromBeforeAHandoverDoesNotCancelIt(t *testing.T) {
+	e := newTestElection(5)
+	e.followRelay(t)
+	epoch := e.members.GetNextEpoch(0, 3)
+	e.Answer(3, func(status *wire.PeerStatus) { status.Handover = epoch })
+	e.answerProposals()
+	require.False(t, e.FollowLiveLeader(e.Now))
+	require.Equal(t, epoch, e.Proposal().Epoch)
+
+	e.Now += time.Millisecond
+	e.Answer(2, func(status *wire.PeerStatus) { status.Leader = 1 })
+	require.True(t, e.FollowLiveLeader(e.Now), "a later claim counts")
 }

@@ -121,21 +121,50 @@ func (e *Election) recordLeader(seenAt monotime.Time, leader uint8) {
 // Otherwise it waits for the candidate that holds its promise.
 func (e *Election) FollowLiveLeader(now monotime.Time) bool {
 	leader, source := e.FindQuorumSource(now)
-	isLastLeader := e.proposal.Epoch != 0 && leader == e.lastLeader
-	// A peer may still report the leader that has handed over to this producer.
-	if source == nil || (isLastLeader && e.proposal.IsHandover) {
+	if source == nil || e.isClaimBeforeHandover(leader, source) {
+		e.adoptRelayTimeout(now)
 		if p := e.FindCandidate(now); p != nil {
 			e.PostponeTakeover(p.Link.GetLastArrival())
 		}
 		return false
 	}
-	if isLastLeader && now-e.proposal.At < e.timeouts.Interval {
+	if e.proposal.Epoch != 0 && leader == e.lastLeader && now-e.proposal.At < e.timeouts.Interval {
 		// The leader was only slow.
 		e.peers.Detector.RaiseBackoff(now)
 	}
 	e.Withdraw("another producer is a live leader")
 	e.recordLeader(source.Link.GetLastArrival(), leader)
+	e.relay = nil
+	if source.Index != leader {
+		e.relay = source
+		e.relayPromise = source.Status.Promised
+	}
 	return true
+}
+
+// isClaimBeforeHandover reports whether source, which reports leader, cannot know of the handover to this producer.
+// It still reports the leader that has handed over, or it has stopped and its last status names an earlier one.
+func (e *Election) isClaimBeforeHandover(leader uint8, source *tracker.Peer) bool {
+	if e.proposal.Epoch == 0 || !e.proposal.IsHandover {
+		return false
+	}
+	isOlderStatus := source.Index != leader && source.GetStatusTime() < e.proposal.At
+	return leader == e.lastLeader || isOlderStatus
+}
+
+// adoptRelayTimeout ends the takeover timeout if the relay has lost its leader and promised no successor. The relay
+// has waited a timeout itself. One with a greater backoff reports a dead leader for longer than this producer would, so
+// a second timeout would follow the longest one. Of three members, the relay is the only other candidate.
+func (e *Election) adoptRelayTimeout(now monotime.Time) {
+	relay := e.relay
+	e.relay = nil
+	if relay == nil || !e.members.ToleratesSeveralFailures() || !e.peers.HasResponsiveQuorum(now) {
+		return
+	}
+	hasTimedOut := relay.Status.Leader == wire.NoProducer && relay.Status.Promised == e.relayPromise
+	if hasTimedOut && e.peers.IsResponsiveVoter(now, relay) {
+		e.leaderSeenAt = min(e.leaderSeenAt, now-e.peers.Detector.GetTimeout())
+	}
 }
 
 // DeferToSoloLeader makes a follower wait for p, a solo leader, unless a quorum can form only without it.

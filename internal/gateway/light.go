@@ -42,3 +42,17 @@ func (t *tracker) needsFinalRefusal(p *payment) bool {
 	isFinal := p.refusal.At.Sequence <= t.replica.View().Final.Sequence
 	return t.isLight() && p.refusal.Code == wire.RefusalNonceTooLow && !isFinal
 }
+
+// awaitFinalRejection takes an accepted payment of stageRetry, and reports whether the leader has refused it for its
+// rejection notice. It then ends the payment once the refusal's position is final. A light gateway that has installed a
+// snapshot header lacks all earlier notices, so it may never see that one.
+func (t *tracker) awaitFinalRejection(now monotime.Time, p *payment) bool {
+	refusal := p.refusal
+	if !t.isLight() || refusal.Code != wire.RefusalRejected || !t.replica.Contains(refusal.At) {
+		return false
+	}
+	if refusal.At.Sequence <= t.replica.View().Final.Sequence {
+		t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.NewInvalidPaymentError(refusal.Message))
+	}
+	return true
+}

@@ -110,6 +110,9 @@ func (t *tracker) retryIfDue(now monotime.Time, p *payment) {
 		t.requestNonceRejection(now, p)
 		return
 	}
+	if t.awaitFinalRejection(now, p) {
+		return
+	}
 	refusal, rejectDelay := p.refusal, takenRejectDelay
 	if p.isAbandoned {
 		rejectDelay = abandonedRejectDelay

@@ -97,6 +97,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | security-32 | fixed | [the refusal of a `history_url` repeated its secret](bugs/security-32-secret-in-a-refused-url.md) |
 | security-33 | fixed | [a height that was linked once vouched for any final block of that height](bugs/security-33-linked-height-vouches-for-another-block.md) |
 | security-34 | fixed | [the time of an estimate showed another account's balance](bugs/security-34-time-of-a-failed-debit.md) |
+| security-35 | fixed | [a result that the response budget refused kept its buffer](bugs/security-35-refused-results-keep-their-buffers.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](bugs/crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](bugs/crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](bugs/crash-3-large-parameters.md) |

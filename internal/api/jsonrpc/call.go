@@ -133,6 +133,8 @@ func (c *Call) finish(result []byte, err error, mode flushMode) {
 	}
 	switch {
 	case err != nil:
+		// No budget counts the buffer of a result that is not sent.
+		c.releaseResultBuffer()
 		rpcError := c.applyFailover(convertError(err))
 		server.metrics.errors.WithLabelValues(strconv.Itoa(rpcError.Code)).Inc()
 		c.body, c.hasFailed = rpcError.encode(), true

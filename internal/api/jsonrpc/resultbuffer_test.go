@@ -10,11 +10,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 // buildMarkedResult returns a JSON string that only the call with that id may get. The lengths cover all classes.
@@ -126,4 +129,33 @@ func checkMarkedAnswers(t *testing.T, socket *websocket.Conn, firstID, callCount
 		}
 		isAnswered[id] = true
 	}
+}
+
+// The last call of the batch waits, so the server keeps the other answers, as it does for a client that does not read.
+func TestRefusedResultsKeepNoBuffer(t *testing.T) {
+	const readCount, resultBytes, budgetBytes = 100, 40 << 10, 256 << 10
+	limits := DefaultLimits()
+	limits.MaxBufferedResponseBytes = budgetBytes
+	server := newTestServer(Options{Limits: limits})
+	result := `"` + strings.Repeat("x", resultBytes-2) + `"`
+	server.HandleInline("pooled", access.RulePublic, func(call *Call) ([]byte, error) {
+		return append(call.GetResultBuffer(resultBytes), result...), nil
+	})
+	server.address = serveOnLoopback(t, server.Server)
+	socket := server.dial(t)
+	reads := strings.Repeat(buildRequest("1", "pooled", "")+",", readCount)
+	socket.send("[" + reads + buildRequest("2", "pay", "") + "]")
+
+	payment := <-server.payments
+	defer payment.Finish(nil, nil)
+	haveReadsFinished := func() bool { return payment.exchange.unfinishedCount.Load() == 1 }
+	require.Eventually(t, haveReadsFinished, time.Minute, time.Millisecond)
+	retainedBytes := 0
+	for index := range readCount {
+		if buffer := payment.exchange.calls[index].resultBuffer; buffer != nil {
+			retainedBytes += cap(*buffer)
+		}
+	}
+	require.Positive(t, retainedBytes)
+	require.LessOrEqual(t, retainedBytes, budgetBytes)
 }

@@ -33,6 +33,8 @@ const (
 	fastPathBlockCount = 12
 	// busyAccountCount accounts have most of the payments, the freezes and the roles of a fee account.
 	busyAccountCount = 12
+	// One of aheadPaymentPeriod payments skips a nonce or two.
+	aheadPaymentPeriod = 16
 )
 
 // mapState implements rule.State. A missing key has the zero value.
@@ -102,6 +104,10 @@ type fastPathTest struct {
 	model                     mapState
 	leader, replica, replayed *Ledger
 	serial                    uint64
+	// previousHints is the result of the leader's last Prefetch, which may precede a revert.
+	previousHints [PrefetchPaymentCount]AccountHints
+	// aheadCount counts the payments for which IsAheadOfNonce was true.
+	aheadCount int
 }
 
 func newFastPathTest(t *testing.T, seed uint64) (*fastPathTest, sealedState) {
@@ -154,6 +160,9 @@ func (f *fastPathTest) drawAmount(limit uint256.Int) *big.Int {
 func (f *fastPathTest) newPayment(sender, to common.Address, value *big.Int, input []byte) *chain.Payment {
 	f.serial++
 	nonce := f.model.accounts[sender].Nonce
+	if f.serial%aheadPaymentPeriod == 0 {
+		nonce += 1 + f.random.Uint64N(2)
+	}
 	scalar := new(uint256.Int).AddUint64(&uint256.Int{3: 1 << 60}, f.serial)
 	payment, err := chain.ParsePayment(f.leader.genesis, chain.MustEncodeRLP([]any{
 		nonce, 1 + f.random.Uint64N(99), uint64(1 << 24), to, value, input, 35 + 2*f.leader.genesis.ChainID,
@@ -198,13 +207,26 @@ func (f *fastPathTest) drawPayment(hasCalls bool) *chain.Payment {
 // executeGroup returns those of at most PrefetchPaymentCount payments that the leader and the model accept.
 func (f *fastPathTest) executeGroup(payments ...*chain.Payment) []*chain.Payment {
 	prefetched := f.leader.Prefetch(payments)
-	hints := prefetched[:]
+	hints := slices.Clone(prefetched[:])
+	// A parked request keeps its hints while accounts are created and removed, so any value must be safe.
+	for index := range hints {
+		switch f.random.IntN(16) {
+		case 0:
+			hints[index] = f.previousHints[index]
+		case 1:
+			hints[index].receiver = f.leader.accounts.count + f.random.Uint32N(2)
+		case 2:
+			hints[index].sender = f.random.Uint32()
+		}
+	}
+	f.previousHints = prefetched
 	return slices.DeleteFunc(payments, func(payment *chain.Payment) bool {
 		expected, expectedError := f.model.executePayment(f.leader.block, *payment)
 		cause, _ := errors.AsType[*RefusalError](expectedError)
 		isAhead := errors.Is(expectedError, rule.ErrNonceTooHigh) && payment.Envelope == nil &&
 			(cause.ExpectedNonce != 0 || !cause.Balance.IsZero())
 		require.Equal(f.t, isAhead, f.leader.IsAheadOfNonce(payment, hints[0]), "refusal %v", expectedError)
+		f.aheadCount += convertToInt(isAhead)
 		require.Equal(f.t, fmt.Sprint(expectedError), fmt.Sprint(f.leader.ExecuteWithHints(payment, hints[0])))
 		hints = hints[1:]
 		require.Equal(f.t, expected, payment.Effects)
@@ -316,6 +338,7 @@ func TestFastPathsEqualTheRule(t *testing.T) {
 				follower.applyNextDelta(t, seal)
 			}
 		}
+		require.Positive(t, test.aheadCount)
 		for _, follower := range copies {
 			test.model.requireEqual(t, follower.source)
 			requireSameState(t, test.leader, follower.loaded)

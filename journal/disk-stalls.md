@@ -52,7 +52,7 @@ The directory is synced first, or a power loss could bring back the name of a tr
 
 ## Results
 
-300,000 payments/s, 2 million wallets, no ramp, in the order of the runs. The runs of 45 s and of 60 s were on different machines. 56 GiB of each machine's memory were touched beforehand, so these runs say nothing about [a new machine](heap.md).
+300,000 payments/s, 2 million wallets, no ramp, in the order of the runs. The first six runs, the next four and the last two were on three machines. 56 GiB of each machine's memory were touched beforehand, so these runs say nothing about [a new machine](heap.md).
 All are bcd831a3 with a switch for each change, and passed every check. A probe did a durable write every 20 ms.
 
 | Build | Duration, s | p50, ms | p99, ms | The probe's p99 and maximum, ms | Steal, core-seconds |
@@ -67,8 +67,11 @@ All are bcd831a3 with a switch for each change, and passed every check. A probe 
 | All | 60 | miss | miss | 10, 25 | 164 |
 | Before | 60 | 25 | 78 | 12, 33 | 5 |
 | **All** | 60 | 20 | **49** | 4, 7 | 2 |
+| All | 60 | 44 | 506 | 22, 100 | 89 |
+| Before | 60 | miss | miss | 35, 77 | 188 |
 
-In the runs with 132 and 159 ms, the disk was slow for 5 to 9 s while a merge wrote, and the merge took 4 s longer than usual. Few discards fell into those seconds, so the host's disk is the probable cause. Neither collapsed run recovered while the load lasted.
+In the runs with 132 and 159 ms, the disk was slow for 5 to 9 s while a merge wrote, and the merge took 4 s longer than usual. Few discards fell into those seconds, so the host's disk is the probable cause. No collapsed run recovered while the load lasted.
+**So only one of three minutes met 100 ms, the one on a quiet host.** The first run of dcfa9a7f on untouched memory, with mapped heaps, had 180 ms. The growth of the page cache may matter there, which these runs cannot show.
 
 **A snapshot** of 2 million wallets: in the last run, the 13 seconds with one had a median p99 of 46 ms, and the other 47 had 41 ms. That is 12% more, within the target of a fifth. It was not measured with 100 million wallets.
 
@@ -81,3 +84,6 @@ In the runs with 132 and 159 ms, the disk was slow for 5 to 9 s while a merge wr
 
 A lookup in a block of 500,000 payments took about 108 µs of CPU: 42 for the index, 27 to decode the entry, and 20 for the block's directory of 60 KB. The directory's buffer is now reused.
 `BenchmarkPeakLookup`, which has one index file, fell from 72, 70 and 72 µs to 54, 54 and 55 in alternating runs on three busy cores, and from 83 to 18 KB of allocations.
+
+**That did not reach 10,000 a second.** On an otherwise idle machine, `BenchmarkSustainedPeak -sustained-blocks 30` then served 5,900, 6,500 and 6,100; the old code was not run there. The handler's budget of 1.5 cores is the probable limit.
+It charges 50 µs more for each request, and unlike the scrub's pacer does not credit a timer that ends a rest of 2 ms late. That credit is the next thing to try.

@@ -25,6 +25,15 @@ Each devnet had four gateways, and shared four cores with the rig and SeaweedFS,
 | `three-types` | 9002 | 240 | 66 | 149,596; 139 | 1.077 | 0.892 | 19.8 | None |
 | `three-private-storage` | 9002 | 240 | 66 | 135,246; 73 | 1.058 | 0.830 | 17.4 | Mistake 7 leaves one upload undecided |
 | `five-types` | 9003 | 240 | 65 | 152,368; 76 | 1.027 | 0.820 | 13.3 | None |
+| `five-private-storage` | 9004 | 240 | 68 | 93,728; 39 | 1.079 | 1.041 | 22.8 | **One late heartbeat** |
+| `three-plain` | 9005 | 200 | 53 | 510,523; 6 | 1.088 | 0.396 | 10.1 | None |
+| `five-plain` | 9005 | 200 | 52 | 280,602; 1 | 1.103 | 0.816 | 9.5 | None |
+| `three-private-storage` | 9006 | 420 | 118 | 240,560; 77 | 1.264 | 1.037 | 22.9 | None |
+
+No run found a wrong answer, lost data or a double payment. The last one reported all 65 corruptions of its record. The builds were bcd831a3 to 4381b498, and the devnets ran one at a time.
+
+**The late heartbeat** came after 670 ms, at 235.6 s, through a light gateway, with no fault in force. The burst of 64 large payments had started at 235 s.
+Both replicas logged steps of 50 to 95 ms and lost their freshness, and a gateway took 274 ms for a status. So 14 nodes on four cores probably lacked CPU time, which was not measured. The check does not excuse it.
 
 ## The rig's mistakes
 
@@ -40,3 +49,6 @@ The first runs reported these, and each was traced to the rig before its check c
 | 6 | A producer did not know `zanzibar_subscribe`. | Only gateways serve streams. |
 | 7 | A block was uploaded 15.5 s after an outage had ended. | It had not ended. After a kill, SeaweedFS takes the rig's object of one byte in 3 s, but logs `assign volume` failures for larger ones. Without any producer, one of 256 KiB needed 17.5 s. The outage now ends with that. |
 | 8 | Three corruptions went unreported. | Two edited the expiry of a hold in place of a payment. One also moved the final receipt of a repeat, and so the seal. |
+| 9 | An address token got null for a block's first transaction, and no refusal. | Block 218 was empty. |
+
+No second model has read these corrections.

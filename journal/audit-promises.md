@@ -59,7 +59,7 @@ The authors' tests are `TestPaymentTypes` and the simulator's seeds with payment
 | `validAfter` and `validBefore` bound the block's timestamp; a preconfirmation holds past the expiry | `ledger-rules`, `honored-or-void` |
 | Nonce keys are ordered and independent; an expiring nonce executes once, also when it is sent again | `ledger-rules`, `intent-answers` |
 | A sponsor pays the fee; one intent executes once under several hashes, and answers name the hash that did | `ledger-state`, `ledger-rules`, `intent-answers`, `one-outcome` |
-| P-256 and WebAuthn signatures work | They sign a seventh of the intents. The rig sends no invalid signature. |
+| P-256 and WebAuthn signatures work | They sign an eighth of the intents. The rig sends no invalid signature. |
 | A freeze refuses its account in every role, also in a plain transfer; releases and expiries still refund | `ledger-rules`, `hold-expiry` |
 | Only the authority, the issuer, the spender or the payee may make their calls | `ledger-rules` |
 | A hold ends once, returns by itself from `expiresAt`, and keeps its ID until then | `ledger-rules`, `hold-expiry` |

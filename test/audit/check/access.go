@@ -72,7 +72,10 @@ func (c *checker) isAllowedAnswer(probe record.AccessProbe) bool {
 			intent := c.intentsByHash[record.ParseHash(log, "transactionHash")]
 			return (intent == nil || !isCovered(intent.Sender)) && !isOwnLog(log, isCovered)
 		})
-	case probe.Method == "eth_getTransactionByBlockNumberAndIndex" && result.IsObject():
+	case probe.Method == "eth_getTransactionByBlockNumberAndIndex" && probe.Error == "":
+		if result.Type == gjson.Null {
+			return true // The block is empty, which its public header shows too.
+		}
 		// A transaction that the rig did not sign as an intent must be the expiry of a hold.
 		intent := c.intentsByHash[record.ParseHash(result, "hash")]
 		if intent == nil || intent.HasFunction(record.MoveFrozenFunds) {

@@ -23,6 +23,8 @@ const (
 	returnedHoldTime = 250 * time.Millisecond
 	// sheddingBytes is the memory of the unsequenced payments from which a backlog counts as a lasting overload.
 	sheddingBytes = maxUnsequencedBytes * 3 / 4
+	// prefetchCount searches of the view overlap their cache misses.
+	prefetchCount = 32
 )
 
 // admissionControl holds or refuses new payments while the producers are overloaded.
@@ -60,7 +62,7 @@ func (m *Machine) Submit(now monotime.Time, submissions ...*chainview.Submission
 
 // prefetchSlots overlaps the cache misses with which the view is searched for submissions.
 func (m *Machine) prefetchSlots(submissions []*chainview.Submission) {
-	var hashes [32]common.Hash
+	var hashes [prefetchCount]common.Hash
 	for chunk := range slices.Chunk(submissions, len(hashes)) {
 		for index, submission := range chunk {
 			hashes[index] = submission.Payment.Hash
@@ -72,8 +74,11 @@ func (m *Machine) prefetchSlots(submissions []*chainview.Submission) {
 // submitGroup takes the calls of one response.
 func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) {
 	var response *sharedResponse
-	if len(group) > 1 {
+	if len(group) > 1 || group[0].SharesRefusal {
 		response = new(sharedResponse)
+	}
+	if group[0].SharesRefusal {
+		response.recordRefusal(now)
 	}
 	hasRoom := m.tracker.hasRoomForGroup(group)
 	for _, submission := range group {
@@ -95,12 +100,11 @@ func (m *Machine) admitCall(call waiter, hasRoom bool) error {
 	case p != nil:
 		first = p.stage
 	case hasRoom:
-		first = m.admission.selectFirstStage(call.startedAt, call.Payment.Nonce)
+		first = m.admission.selectFirstStage(call.startedAt, call.Submission)
 		refusal = chainview.ErrOverloaded
 	}
 	if first == stageDone {
-		_, isInView := m.replica.FindSlot(hash)
-		if !isInView && !m.replica.WasAccepted(hash) {
+		if !m.hasSeenInChain(hash) {
 			return refusal
 		}
 		first = stageQueued
@@ -109,10 +113,50 @@ func (m *Machine) admitCall(call waiter, hasRoom bool) error {
 	return nil
 }
 
-// selectFirstStage returns the stage of a new payment, which is stageDone if it is refused.
-func (a *admissionControl) selectFirstStage(now monotime.Time, nonce uint64) stage {
+// hasSeenInChain reports whether the view holds a payment, or has held it as accepted.
+func (m *Machine) hasSeenInChain(hash common.Hash) bool {
+	_, isInView := m.replica.FindSlot(hash)
+	return isInView || m.replica.WasAccepted(hash)
+}
+
+// GetNonceFilter returns the filter by which the gateway sheds load, or false. The owner may apply it to calls before
+// it parses them, and pass the payments to Submit with IsSelected, or to RefuseExcess.
+func (m *Machine) GetNonceFilter(now monotime.Time) (chainview.NonceFilter, bool) {
+	return m.admission.shedder.filter, now < m.tracker.sheddingUntil && m.router.routes.isMeasuring(now)
+}
+
+// RefuseExcess sets IsKnown on the payments that must not be refused, and counts the others as refused.
+func (m *Machine) RefuseExcess(now monotime.Time, payments []chainview.ExcessPayment) {
+	var hashes [prefetchCount]common.Hash
+	refusedCount := uint64(0)
+	for chunk := range slices.Chunk(payments, len(hashes)) {
+		for index := range chunk {
+			hashes[index] = chunk[index].Hash
+		}
+		m.replica.PrefetchSlots(hashes[:len(chunk)])
+		for index := range chunk {
+			payment := &chunk[index]
+			payment.IsKnown = m.tracker.byHash[payment.Hash] != nil || m.hasSeenInChain(payment.Hash)
+			if !payment.IsKnown {
+				m.admission.recordArrival(payment.Nonce)
+				refusedCount++
+			}
+		}
+	}
+	if refusedCount > 0 {
+		m.tracker.counters.UnavailableCount += refusedCount
+		m.admission.extendShedding(now)
+	}
+}
+
+func (a *admissionControl) recordArrival(nonce uint64) {
 	a.shedder.recordArrival(a.load.arrivals.count, nonce)
 	a.load.arrivals.count++
+}
+
+// selectFirstStage returns the stage of a new payment, which is stageDone if it is refused.
+func (a *admissionControl) selectFirstStage(now monotime.Time, submission *chainview.Submission) stage {
+	a.recordArrival(submission.Payment.Nonce)
 	if now >= a.tracker.sheddingUntil {
 		if len(a.tracker.held) == 0 && a.tryEnterWindow(now) {
 			return stageQueued
@@ -122,7 +166,7 @@ func (a *admissionControl) selectFirstStage(now monotime.Time, nonce uint64) sta
 	window := &a.routes.window
 	hasRoom := !a.upstream.isOverloaded(now)
 	if a.routes.isMeasuring(now) {
-		hasRoom = a.shedder.tryAdmit(nonce, window.countInFlight())
+		hasRoom = a.shedder.tryAdmit(submission, window.countInFlight())
 	}
 	if !hasRoom {
 		a.extendShedding(now)

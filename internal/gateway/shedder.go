@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 const (
@@ -48,47 +49,27 @@ type shedder struct {
 	// sealedHeight is the greatest that the view has reached.
 	sealedHeight uint64
 
-	// admittedShare of the arrivals are in lowest, or above it and in rotating.
+	// filter selects admittedShare of the arrivals.
 	admittedShare    float64
-	lowest, rotating nonceRange
+	filter           chainview.NonceFilter
 	maxInFlightCount uint64
 }
 
-// nonceRange holds the nonces with a rank below maxRank, and tieShare of the payments with that rank. The rank of a
-// nonce is its distance from firstNonce.
-type nonceRange struct {
-	firstNonce, maxRank uint64
-	tieShare, tieCredit float64
-}
-
-func (r *nonceRange) tryAdmit(nonce uint64) bool {
-	rank := nonce - r.firstNonce
-	if rank != r.maxRank {
-		return rank < r.maxRank
-	}
-	r.tieCredit += r.tieShare
-	if r.tieCredit < 1 {
-		return false
-	}
-	r.tieCredit--
-	return true
-}
-
-// resize makes r hold count of sortedRanks, or every nonce if there are no more.
-func (r *nonceRange) resize(sortedRanks []uint64, count float64) {
+// resizeRange makes r hold count of sortedRanks, or every nonce if there are no more.
+func resizeRange(r *chainview.NonceRange, sortedRanks []uint64, count float64) {
 	if count >= float64(len(sortedRanks)) {
-		r.maxRank = math.MaxUint64
-		r.tieShare = 1
+		r.MaxRank = math.MaxUint64
+		r.TieShare = 1
 		return
 	}
-	r.maxRank = sortedRanks[int(count)]
-	first, _ := slices.BinarySearch(sortedRanks, r.maxRank)
-	r.tieShare = (count - float64(first)) / float64(r.findEnd(sortedRanks)-first)
+	r.MaxRank = sortedRanks[int(count)]
+	first, _ := slices.BinarySearch(sortedRanks, r.MaxRank)
+	r.TieShare = (count - float64(first)) / float64(findRangeEnd(r, sortedRanks)-first)
 }
 
-// findEnd returns the index of the first of sortedRanks above maxRank.
-func (r *nonceRange) findEnd(sortedRanks []uint64) int {
-	return sort.Search(len(sortedRanks), func(index int) bool { return sortedRanks[index] > r.maxRank })
+// findRangeEnd returns the index of the first of sortedRanks above r.MaxRank.
+func findRangeEnd(r *chainview.NonceRange, sortedRanks []uint64) int {
+	return sort.Search(len(sortedRanks), func(index int) bool { return sortedRanks[index] > r.MaxRank })
 }
 
 // recordArrival takes the nonce of the payment that is number arrivalIndex of the current sample.
@@ -103,18 +84,11 @@ func (s *shedder) recordArrival(arrivalIndex, nonce uint64) {
 func (s *shedder) rotate(sealedHeight uint64) {
 	// Multiples of the golden ratio fill an interval evenly. The square favors the low nonces, which most accounts have.
 	_, position := math.Modf(float64(sealedHeight) * math.Phi)
-	s.rotating.firstNonce = uint64(math.Exp2(position * position * maxFirstNonceBits))
+	s.filter.Rotating.FirstNonce = uint64(math.Exp2(position * position * maxFirstNonceBits))
 }
 
-func (s *shedder) tryAdmit(nonce, inFlightCount uint64) bool {
-	switch {
-	case inFlightCount >= s.maxInFlightCount:
-		return false
-	case nonce <= s.lowest.maxRank:
-		return s.lowest.tryAdmit(nonce)
-	default:
-		return s.rotating.tryAdmit(nonce)
-	}
+func (s *shedder) tryAdmit(submission *chainview.Submission, inFlightCount uint64) bool {
+	return inFlightCount < s.maxInFlightCount && (submission.IsSelected || s.filter.TryAdmit(submission.Payment.Nonce))
 }
 
 // updateThreshold follows each sample of load while the gateway sheds.
@@ -146,14 +120,14 @@ func (s *shedder) resizeRanges() {
 	if s.admittedShare >= 1 {
 		rotatingCount = 0
 	}
-	s.lowest.resize(nonces, admittedCount-rotatingCount)
+	resizeRange(&s.filter.Lowest, nonces, admittedCount-rotatingCount)
 	// The lowest nonces get what the others do not need.
-	rotatingCount = min(rotatingCount, float64(len(nonces)-s.lowest.findEnd(nonces)))
-	s.lowest.resize(nonces, admittedCount-rotatingCount)
-	ranks := nonces[s.lowest.findEnd(nonces):]
+	rotatingCount = min(rotatingCount, float64(len(nonces)-findRangeEnd(&s.filter.Lowest, nonces)))
+	resizeRange(&s.filter.Lowest, nonces, admittedCount-rotatingCount)
+	ranks := nonces[findRangeEnd(&s.filter.Lowest, nonces):]
 	for index := range ranks {
-		ranks[index] -= s.rotating.firstNonce
+		ranks[index] -= s.filter.Rotating.FirstNonce
 	}
 	slices.Sort(ranks)
-	s.rotating.resize(ranks, rotatingCount)
+	resizeRange(&s.filter.Rotating, ranks, rotatingCount)
 }

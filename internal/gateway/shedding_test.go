@@ -67,7 +67,8 @@ func (g *limitedGateway) newUnavailableRefusal(id paymentID) wire.Refusal {
 // shedAbove makes the gateway refuse the nonces above maxNonce until its next sample.
 func (g *limitedGateway) shedAbove(maxNonce uint64) {
 	g.admission.extendShedding(g.now)
-	g.admission.shedder = shedder{lowest: nonceRange{maxRank: maxNonce, tieShare: 1}, maxInFlightCount: math.MaxUint64}
+	g.admission.shedder = shedder{maxInFlightCount: math.MaxUint64}
+	g.admission.shedder.filter.Lowest = chainview.NonceRange{MaxRank: maxNonce, TieShare: 1}
 }
 
 func TestLastingBacklogIsRefusedAndSheddingEndsWithTheRefusals(t *testing.T) {
@@ -108,6 +109,33 @@ func TestSheddingRefusesNoCallForAForwardedPayment(t *testing.T) {
 	require.Len(t, g.tracker.byHash[common.Hash{1, 70}].waiters, 2)
 }
 
+func TestExcessIsRefusedUnlessTheGatewayKnowsThePayment(t *testing.T) {
+	g, forwarded := newLimitedGateway(), paymentID{1, 70}
+	g.submitIDs(forwarded)
+	g.takeQueuedIDs()
+	_, isShedding := g.GetNonceFilter(g.now)
+	require.False(t, isShedding)
+
+	excess := []chainview.ExcessPayment{{Hash: common.Hash{1, 70}, Nonce: 70}, {Hash: common.Hash{2, 70}, Nonce: 70}}
+	g.RefuseExcess(g.now, excess)
+	require.True(t, excess[0].IsKnown)
+	require.False(t, excess[1].IsKnown)
+	require.EqualValues(t, 1, g.tracker.counters.UnavailableCount)
+	_, isShedding = g.GetNonceFilter(g.now)
+	require.True(t, isShedding, "a refusal extends the shedding")
+}
+
+func TestRefusalOfExcessIsNotHiddenByAParkedCall(t *testing.T) {
+	g, id := newLimitedGateway(), paymentID{1, 70}
+	g.shedAbove(0)
+	submission := newIdentifiedSubmission(id, 0)
+	submission.IsSelected, submission.SharesRefusal = true, true
+	g.Submit(g.now, submission)
+	require.Equal(t, []paymentID{id}, g.takeQueuedIDs(), "the filter does not apply twice")
+	g.HandleMessage(g.now, modelLeader, &wire.Refusals{Parked: []wire.ParkedPayment{{Hash: common.Hash{1, 70}}}})
+	require.ErrorIs(t, g.runFor(maxHiddenRefusalTime + 3*stepPeriod)[id], chainview.ErrOutcomeUnknown)
+}
+
 // The refused payment may be the one that funds the admitted one, whose new account has a lower nonce.
 func TestLackOfFundsIsNoVerdictOnAPaymentThatPassedARefusedOne(t *testing.T) {
 	for name, test := range map[string]struct{ isShedding, isBatch, isWebSocket, isVerdict bool }{
@@ -142,7 +170,8 @@ func TestLackOfFundsIsNoVerdictOnAPaymentThatPassedARefusedOne(t *testing.T) {
 
 // countAdmitted offers nonces to a shedder that has sampled them, and returns how often it admits each.
 func countAdmitted(firstNonce uint64, share float64, nonceCounts map[uint64]int) map[uint64]int {
-	s := &shedder{admittedShare: share, maxInFlightCount: 1, rotating: nonceRange{firstNonce: firstNonce}}
+	s := &shedder{admittedShare: share}
+	s.filter.Rotating.FirstNonce = firstNonce
 	for nonce, count := range nonceCounts {
 		for range count {
 			s.recordArrival(0, nonce)
@@ -152,7 +181,7 @@ func countAdmitted(firstNonce uint64, share float64, nonceCounts map[uint64]int)
 	admittedCounts := map[uint64]int{}
 	for nonce, count := range nonceCounts {
 		for range count {
-			if s.tryAdmit(nonce, 0) {
+			if s.filter.TryAdmit(nonce) {
 				admittedCounts[nonce]++
 			}
 		}
@@ -166,8 +195,8 @@ func TestShedderAdmitsTheLowestNoncesAndAShareFromTheFirstNonceOn(t *testing.T) 
 	require.Equal(t, map[uint64]int{0: 12, 7: 19, math.MaxUint64: 1}, countAdmitted(901, 0.5, offered))
 	require.Equal(t, offered, countAdmitted(901, 1, offered))
 	require.Equal(t, map[uint64]int{0: 32}, countAdmitted(901, 0.5, map[uint64]int{0: 64}), "no share is left unused")
-	full := &shedder{lowest: nonceRange{maxRank: 9}, maxInFlightCount: 5}
-	require.False(t, full.tryAdmit(0, 5), "the queues are full")
+	full := &shedder{maxInFlightCount: 5}
+	require.False(t, full.tryAdmit(&chainview.Submission{IsSelected: true}, 5), "the queues are full")
 }
 
 func TestFloodOfNewAccountsRefusesNoOldAccount(t *testing.T) {
@@ -175,7 +204,7 @@ func TestFloodOfNewAccountsRefusesNoOldAccount(t *testing.T) {
 		for height := range uint64(100) {
 			var s shedder
 			s.rotate(height)
-			admitted := countAdmitted(s.rotating.firstNonce, 0.25, map[uint64]int{0: 1000, oldNonce: 5})
+			admitted := countAdmitted(s.filter.Rotating.FirstNonce, 0.25, map[uint64]int{0: 1000, oldNonce: 5})
 			require.Equal(t, 5, admitted[oldNonce], "nonce %d in block %d", oldNonce, height)
 		}
 	}
@@ -190,7 +219,7 @@ func TestFloodOfBusyAccountsStarvesNoOlderAccount(t *testing.T) {
 			admittedCount := 0
 			for height := firstHeight; height < firstHeight+blockCount; height++ {
 				s.rotate(height)
-				admittedCount += countAdmitted(s.rotating.firstNonce, 0.1, offered)[oldNonce]
+				admittedCount += countAdmitted(s.filter.Rotating.FirstNonce, 0.1, offered)[oldNonce]
 			}
 			require.Positive(t, admittedCount, "nonce %d from block %d on", oldNonce, firstHeight)
 		}

@@ -3,7 +3,7 @@ package jsonrpc
 import (
 	"context"
 	"errors"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -100,6 +100,16 @@ func (c *Call) ParseParams(requiredCount int, targets ...*gjson.Result) error {
 	return nil
 }
 
+// GetFirstParam returns the JSON text of the first positional parameter, or "". It points into the request message.
+func (c *Call) GetFirstParam() string {
+	params, isArray := strings.CutPrefix(c.request.params, "[")
+	if !isArray {
+		return ""
+	}
+	value, _ := cutValue(params)
+	return value
+}
+
 // Finish answers a call that a PaymentHandler received, like the return values of a Handler.
 // It does not block and may be called from any goroutine.
 func (c *Call) Finish(result []byte, err error) {
@@ -136,7 +146,7 @@ func (c *Call) finish(result []byte, err error, mode flushMode) {
 		// No budget counts the buffer of a result that is not sent.
 		c.releaseResultBuffer()
 		rpcError := c.applyFailover(convertError(err))
-		server.metrics.errors.WithLabelValues(strconv.Itoa(rpcError.Code)).Inc()
+		server.metrics.countError(rpcError.Code)
 		c.body, c.hasFailed = rpcError.encode(), true
 	case result == nil:
 		c.body = nullResult

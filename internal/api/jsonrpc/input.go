@@ -3,7 +3,6 @@ package jsonrpc
 import (
 	"io"
 	"runtime"
-	"strings"
 )
 
 // The cost of input is its length. The readPacer sees only parsed calls, so this count paces everything else:
@@ -20,14 +19,7 @@ const (
 )
 
 // getPaymentCredit covers the frame, the envelope and the first parameter of a payment call, so it needs a turn only for padding.
-func (c *Call) getPaymentCredit() int {
-	params, isArray := strings.CutPrefix(c.request.params, "[")
-	if !isArray {
-		return callCreditBytes
-	}
-	transaction, _ := cutValue(params)
-	return callCreditBytes + len(transaction)
-}
+func (c *Call) getPaymentCredit() int { return callCreditBytes + len(c.GetFirstParam()) }
 
 // addInputCost does not wait. A negative costBytes saves no credit for later input.
 func (s *session) addInputCost(costBytes int) {

@@ -1,6 +1,8 @@
 package jsonrpc
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -8,6 +10,8 @@ import (
 type metrics struct {
 	calls  *prometheus.CounterVec
 	errors *prometheus.CounterVec
+	// refusals is the counter of CodeUnavailable in errors. An overload would spend 5% of a refusal on its lookup.
+	refusals prometheus.Counter
 }
 
 func newMetrics(server *Server) metrics {
@@ -31,12 +35,22 @@ func newMetrics(server *Server) metrics {
 				return used
 			})
 	}
-	return metrics{
+	created := metrics{
 		calls: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zanzibar_rpc_calls_total", Help: "JSON-RPC calls of known methods.",
 		}, []string{"method"}),
 		errors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zanzibar_rpc_errors_total", Help: "JSON-RPC error responses.",
 		}, []string{"code"}),
+	}
+	created.refusals = created.errors.WithLabelValues(strconv.Itoa(CodeUnavailable))
+	return created
+}
+
+func (m *metrics) countError(code int) {
+	if code == CodeUnavailable {
+		m.refusals.Inc()
+	} else {
+		m.errors.WithLabelValues(strconv.Itoa(code)).Inc()
 	}
 }

@@ -39,15 +39,26 @@ type sendCall struct {
 }
 
 func (a *api) submitPayments(calls []*jsonrpc.Call) {
+	a.submitScreened(calls, a.screenCalls(calls), (*jsonrpc.Call).RefuseMalformed)
+}
+
+// submitScreened submits the calls that are not excess. screenings is nil, or has an element for each call.
+func (a *api) submitScreened(calls []*jsonrpc.Call, screenings []screening, refuseMalformed func(*jsonrpc.Call, error)) {
 	submissions := make([]*chainview.Submission, 0, len(calls))
-	responseIndex := 0
+	responseIndex, sharesRefusal := -1, false
 	for index, call := range calls {
-		if index > 0 && !call.SharesResponse(calls[index-1]) {
+		if index == 0 || !call.SharesResponse(calls[index-1]) {
 			responseIndex++
+			sharesRefusal = screenings != nil && hasExcessInResponse(calls[index:], screenings[index:])
 		}
-		send := &sendCall{api: a, call: call, submission: chainview.Submission{ResponseIndex: responseIndex}}
+		if screenings != nil && screenings[index] == screeningExcess {
+			continue
+		}
+		send := &sendCall{api: a, call: call}
+		send.submission.ResponseIndex, send.submission.SharesRefusal = responseIndex, sharesRefusal
+		send.submission.IsSelected = screenings != nil && screenings[index] == screeningSelected
 		if err := send.parse(); err != nil {
-			call.RefuseMalformed(err)
+			refuseMalformed(call, err)
 			continue
 		}
 		send.submission.Done = send.finish
@@ -64,10 +75,9 @@ func (a *api) submitPayments(calls []*jsonrpc.Call) {
 
 // setHashes hashes the payments in vector lanes.
 func setHashes(submissions []*chainview.Submission) {
-	const chunkLength = 32
-	var messages [chunkLength][]byte
-	var hashes [chunkLength]common.Hash
-	for chunk := range slices.Chunk(submissions, chunkLength) {
+	var messages [hashChunkLength][]byte
+	var hashes [hashChunkLength]common.Hash
+	for chunk := range slices.Chunk(submissions, hashChunkLength) {
 		for index, submission := range chunk {
 			messages[index] = submission.Payment.Raw
 		}

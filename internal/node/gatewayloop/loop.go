@@ -63,6 +63,9 @@ type Loop struct {
 	Loop        *eventloop.Loop
 	Messages    *eventloop.Mailbox[eventloop.Envelope]
 	submissions *eventloop.Mailbox[[]*chainview.Submission]
+	excess      *eventloop.Mailbox[excessGroup]
+	// nonceFilter is Machine.GetNonceFilter after the last step, or nil.
+	nonceFilter atomic.Pointer[chainview.NonceFilter]
 	// nextSubmitAt is Machine.GetNextSubmitTime. A step clears it before it takes the submissions, so whoever reads another
 	// value after adding some knows that a later step is due.
 	nextSubmitAt atomic.Int64
@@ -95,6 +98,7 @@ func New(p *shell.Process) *Loop {
 		Loop:            loop,
 		Messages:        eventloop.NewMailbox[eventloop.Envelope](loop, eventloop.MessageMailboxBytes),
 		submissions:     eventloop.NewMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
+		excess:          eventloop.NewMailbox[excessGroup](loop, 1),
 	}
 	f.View.Publish(&chainview.View{Final: p.Genesis.BuildSeal(), IsPlaceholder: true})
 	f.proofs.Publish(gateway.Proofs{})
@@ -171,6 +175,8 @@ func (f *Loop) Run() { f.Loop.Run(f.Context, f.step) }
 func (f *Loop) step() monotime.Time {
 	f.nextSubmitAt.Store(0)
 	finished, received, submitted := f.Loop.Events.Take(), f.Messages.Take(), f.submissions.Take()
+	// Each group of excess precedes the submissions that were screened with it.
+	excess := f.excess.Take()
 	f.mutex.Lock()
 	f.Machine.RequestBarrier(monotime.Time(f.barrierAt.Load()))
 	f.Machine.RequestReports(monotime.Time(f.reportsAt.Load()))
@@ -180,6 +186,9 @@ func (f *Loop) step() monotime.Time {
 	}
 	for _, item := range received {
 		f.Machine.HandleMessage(now, item.From, item.Message)
+	}
+	for _, group := range excess {
+		f.Machine.RefuseExcess(now, group.payments)
 	}
 	for _, submissions := range submitted {
 		f.Machine.Submit(now, submissions...)
@@ -193,6 +202,7 @@ func (f *Loop) step() monotime.Time {
 	}
 	readers := f.proofs.Replace(proofs)
 	f.nextSubmitAt.Store(int64(f.Machine.GetNextSubmitTime(now)))
+	f.publishNonceFilter(now)
 	f.reportNewerGeneration()
 	f.mutex.Unlock()
 	f.flusher.FlushOutbox(f.Outbox, now, f.Clock.Now())
@@ -200,6 +210,7 @@ func (f *Loop) step() monotime.Time {
 	readers.Wake()
 
 	f.startCompletions(f.Machine.TakeCompletions())
+	startRefusals(excess)
 	f.ResubmittedCount.Store(f.Machine.GetResubmittedCount())
 	if now-f.statusAt >= shell.StatusPeriod {
 		f.statusAt = now

@@ -45,7 +45,8 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 	}
 	switch {
 	case now < monotime.Time(f.nextSubmitAt.Load()):
-	case len(admitted) > maxInlineCallCount:
+	case len(admitted) > maxInlineCallCount, f.nonceFilter.Load() != nil:
+		// In an overload, a step would keep the caller from the calls in its socket.
 		f.Loop.Notify()
 	default:
 		f.Loop.Poll()

@@ -86,6 +86,23 @@ func (f *transactionFields) decode(raw []byte) error {
 	return checkStringLength("to", f.to, common.AddressLength)
 }
 
+// PeekNonce returns the nonce of a transaction of type 0, 1 or 2, and reads no later field. It returns false for any
+// other raw, but does not detect every invalid one.
+func PeekNonce(raw []byte) (nonce uint64, hasNonce bool) {
+	isTyped := len(raw) > 0 && (raw[0] == types.AccessListTxType || raw[0] == types.DynamicFeeTxType)
+	if isTyped {
+		raw = raw[1:]
+	}
+	elements, _, err := rlp.SplitList(raw)
+	if err == nil && isTyped {
+		_, elements, err = rlp.SplitString(elements)
+	}
+	if err == nil {
+		nonce, _, err = rlp.SplitUint64(elements)
+	}
+	return nonce, err == nil
+}
+
 func (f *transactionFields) countAccessList(tuples rlplist.Reader) error {
 	for ; tuples.HasMore(); f.accessAddressCount++ {
 		tuple := tuples.ReadList()

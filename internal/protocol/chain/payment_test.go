@@ -107,6 +107,7 @@ func requireReferenceBehavior(t *testing.T, raw []byte) {
 	genesis, expected := NewDefaultGenesis(), decodeReference(raw)
 	parsed, parseErr := ParsePayment(genesis, raw)
 	requireSameResultInBatch(t, genesis, raw)
+	nonce, hasNonce := PeekNonce(raw)
 	if err := payment.Decode(raw); expected == nil {
 		require.Error(t, err, "%x", raw)
 		require.Error(t, parseErr, "%x", raw)
@@ -121,6 +122,8 @@ func requireReferenceBehavior(t *testing.T, raw []byte) {
 	reference.Memo = payment.Memo
 	require.Equal(t, reference, payment)
 	require.Equal(t, expected.Type(), payment.Type())
+	require.True(t, hasNonce, "%x", raw)
+	require.Equal(t, expected.Nonce(), nonce)
 
 	isValid := len(raw) <= MaxPaymentBytes && expected.Nonce() < math.MaxUint64 &&
 		expected.Gas() >= reference.GasUsed && expected.GasFeeCapIntCmp(expected.GasTipCap()) >= 0

@@ -119,6 +119,10 @@ type Submission struct {
 	DelegatedOrigin *chain.Origin
 	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
 	ResponseIndex int
+	// SharesRefusal is set if the response also has a call that went to Backend.RefuseExcess.
+	SharesRefusal bool
+	// IsSelected is set if a filter of Backend.GetNonceFilter has admitted the payment.
+	IsSelected bool
 	// SubmittedAt is set by the Backend.
 	SubmittedAt monotime.Time
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
@@ -188,6 +192,11 @@ type Backend interface {
 
 	// Submit hands payments to the node, in order. It does not block.
 	Submit(submissions ...*Submission)
+	// GetNonceFilter returns the caller's own copy of the filter by which the node sheds load, or false if it does not.
+	GetNonceFilter() (filter NonceFilter, isShedding bool)
+	// RefuseExcess takes payments that such a filter has not admitted. It does not block. It calls done on another
+	// goroutine, once it has set each IsKnown.
+	RefuseExcess(payments []ExcessPayment, done func())
 	// ProposeConfigChange sends an approved change to the producers once. It does not block.
 	ProposeConfigChange(change *chain.ConfigChange)
 

@@ -54,7 +54,7 @@ type routeFlow struct {
 //
 // The answer to a route probe shows that the payments sent before it on that route have left the queues, and how long the probe waited in
 // them. The first answer of each round, which is the best route's, and the backlog of all routes decide whether there is an overload. The window is what leaves in
-// targetQueueTime plus a probe's time outside the queues. Each answer makes room for as many payments as have left, so the
+// targetQueueTime plus a probe's time outside the queues, jitter included. Each answer makes room for as many payments as have left, so the
 // queues neither grow nor run empty, whichever node is the bottleneck.
 //
 // The latency of the payments would be the wrong signal: it includes distance, slow disks and waits for a nonce, which no refusal shortens.
@@ -73,6 +73,7 @@ type admissionWindow struct {
 	// transitTime is the least time of an answer outside the queues, and recentTransitTime that since transitSampledAt.
 	transitTime, recentTransitTime time.Duration
 	transitSampledAt               monotime.Time
+	queues                         queueMeter
 	// passed holds passedCount at the first answer of recent rounds, up to passedRound. The newest is last.
 	passed      [rateAnswerCount + 1]paymentMark
 	passedRound uint64
@@ -142,7 +143,8 @@ func (w *admissionWindow) resizeWindow(now monotime.Time) {
 	rate := float64(w.passedCount-w.passed[0].count) / max(now-w.passed[0].at, targetQueueTime).Seconds()
 	w.peakRate = max(w.peakRate*peakRateDecay, rate)
 	rate = max(rate, minPeakRateShare*w.peakRate)
-	w.windowCount = extraWindowCount + uint64(rate*(targetQueueTime+w.transitTime+routeProbePeriod).Seconds())
+	unqueuedTime := w.transitTime + w.queues.getJitterTime() + routeProbePeriod
+	w.windowCount = extraWindowCount + uint64(rate*(targetQueueTime+unqueuedTime).Seconds())
 }
 
 func (w *admissionWindow) addSent(flow *routeFlow, paymentCount uint64) {
@@ -158,12 +160,16 @@ func (w *admissionWindow) markPassed(flow *routeFlow, passedCount uint64) {
 
 // observeAnswer records the answer to a probe of one of the last roundHistoryLength rounds.
 func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *routeFlow, queueTime time.Duration) {
-	if w.markPassed(flow, flow.sentCounts[round%roundHistoryLength]); round <= w.passedRound {
+	previousCount := w.passedCount
+	w.markPassed(flow, flow.sentCounts[round%roundHistoryLength])
+	w.queues.observeReport(now, queueTime, w.passedCount-previousCount)
+	if round <= w.passedRound {
 		return
 	}
 	w.passedRound = round
 	roundTrip := now - w.roundStarts[round%roundHistoryLength].at
 	w.observeTransit(now, max(roundTrip-queueTime, 0))
+	w.queues.observeRound(roundTrip - w.transitTime - queueTime)
 	queueTime = max(queueTime, roundTrip-w.transitTime)
 	w.resizeWindow(now)
 

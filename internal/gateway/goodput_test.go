@@ -17,7 +17,7 @@ func prepareModelTest(t *testing.T) {
 
 func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 	prepareModelTest(t)
-	const capacity, surgeSeconds, minGoodputPercent = 10_000, 3, 90
+	const capacity, surgeSeconds, minGoodputPercent, maxSlowPercent = 10_000, 3, 90, 1
 	for name, clients := range map[string]modelLoad{
 		"one gateway":       {batchSize: 1, zipf: 1.1},
 		"spread":            {batchSize: 1, zipf: 1.1, isSpread: true},
@@ -42,12 +42,42 @@ func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 					confirmedCount += second.confirmedCount
 				}
 				require.GreaterOrEqual(t, confirmedCount/fullSeconds, capacity*minGoodputPercent/100)
+				if !load.isSpread {
+					// The onset is held. Spread senders also wait for resent predecessors.
+					shedding := sumSeconds(seconds[2 : 1+fullSeconds])
+					require.LessOrEqual(t, 100*shedding.slowCount, maxSlowPercent*shedding.confirmedCount)
+				}
 				last := seconds[len(seconds)-1]
 				require.Equal(t, load.baseRate, last.confirmedCount)
 				require.Less(t, last.worstLatency, 50*time.Millisecond)
 			})
 		}
 	}
+}
+
+func sumSeconds(seconds []modelSecond) (sum modelSecond) {
+	for _, second := range seconds {
+		sum.confirmedCount += second.confirmedCount
+		sum.failedCount += second.failedCount
+		sum.slowCount += second.slowCount
+	}
+	return sum
+}
+
+// Counted as a queue, this jitter cut the goodput of either load to under half of the capacity.
+func TestJitterIsNoOverload(t *testing.T) {
+	prepareModelTest(t)
+	const capacity, secondCount = 10_000, 5
+	load := modelLoad{
+		capacity: capacity, gatewayCount: 6, callRate: 3 * capacity, batchSize: 1, zipf: 1.1,
+		maxPause: 60 * time.Millisecond, maxLinkDelay: 150 * time.Millisecond, duration: 2 * secondCount * time.Second,
+	}
+	load.baseRate = capacity * 8 / 10
+	require.Zero(t, sumSeconds(runClusterModel(load)).failedCount)
+
+	load.baseRate = capacity * 3 / 2
+	overloaded := sumSeconds(runClusterModel(load)[secondCount:])
+	require.GreaterOrEqual(t, overloaded.confirmedCount/secondCount, capacity*9/10)
 }
 
 func TestStallDrainsWithoutARefusal(t *testing.T) {

@@ -31,8 +31,9 @@ const (
 //
 //  1. While the admissionWindow has no room, new payments wait in stageHeld, in arrival order. The backlog of a stall
 //     or of a burst drains from there, and no nonce is lost.
-//  2. A backlog that is too long is a lasting overload. The gateway refuses it and sheds load: it sends or refuses each
-//     new payment on arrival, as the shedder decides, until it has refused none for limitDuration.
+//  2. A backlog that is too long is a lasting overload. The gateway refuses it and sheds load: it refuses on arrival each
+//     new payment that the shedder does not select, until it has refused none for limitDuration. The others are held
+//     only while the queues are full, for up to relapseHoldTime.
 //
 // Invariants: a payment that the view holds, or has held as accepted, is never refused, and nor is one that this
 // gateway has forwarded. New payments leave in arrival order.
@@ -157,23 +158,22 @@ func (a *admissionControl) recordArrival(nonce uint64) {
 // selectFirstStage returns the stage of a new payment, which is stageDone if it is refused.
 func (a *admissionControl) selectFirstStage(now monotime.Time, submission *chainview.Submission) stage {
 	a.recordArrival(submission.Payment.Nonce)
-	if now >= a.tracker.sheddingUntil {
-		if len(a.tracker.held) == 0 && a.tryEnterWindow(now) {
-			return stageQueued
-		}
-		return stageHeld
-	}
-	window := &a.routes.window
-	hasRoom := !a.upstream.isOverloaded(now)
-	if a.routes.isMeasuring(now) {
-		hasRoom = a.shedder.tryAdmit(submission, window.countInFlight())
-	}
-	if !hasRoom {
+	if now < a.tracker.sheddingUntil && !a.isSelected(now, submission) {
 		a.extendShedding(now)
 		return stageDone
 	}
-	window.unsentCount++
-	return stageQueued
+	if len(a.tracker.held) == 0 && a.tryEnterWindow(now) {
+		return stageQueued
+	}
+	return stageHeld
+}
+
+// isSelected decides a new payment while the gateway sheds load.
+func (a *admissionControl) isSelected(now monotime.Time, submission *chainview.Submission) bool {
+	if !a.routes.isMeasuring(now) {
+		return !a.upstream.isOverloaded(now)
+	}
+	return submission.IsSelected || a.shedder.filter.TryAdmit(submission.Payment.Nonce)
 }
 
 func (a *admissionControl) extendShedding(now monotime.Time) {
@@ -189,7 +189,11 @@ func (a *admissionControl) extendShedding(now monotime.Time) {
 // the producers' reports decide.
 func (a *admissionControl) tryEnterWindow(now monotime.Time) (hasRoom bool) {
 	if a.routes.isMeasuring(now) {
-		hasRoom = a.routes.window.tryAdmit(now)
+		if now < a.tracker.sheddingUntil {
+			hasRoom = a.routes.window.countInFlight() < a.shedder.maxInFlightCount
+		} else {
+			hasRoom = a.routes.window.tryAdmit(now)
+		}
 		if !hasRoom {
 			// No Submit keeps the probes going while a long queue drains, and their end would open the window.
 			a.routes.extendProbing(now, a.genesis.Interval())
@@ -218,7 +222,7 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 	}
 	if len(t.held) > 0 && a.isOverloadLasting(now) {
 		a.extendShedding(now)
-		a.shedder.updateThreshold(now, &a.load, &a.routes.window)
+		a.shedder.updateThreshold(&a.load, &a.routes.window, 0)
 		for len(t.held) > 0 {
 			a.refuseHeld(now, takeFirst(&t.held))
 		}
@@ -227,12 +231,13 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 
 func (a *admissionControl) measureLoad(now monotime.Time) {
 	a.shedder.sealedHeight = max(a.shedder.sealedHeight, a.replica.View().Sealed().Block)
-	if !a.load.trySample(now, a.routes.window.passedCount) {
+	isShedding := now < a.tracker.sheddingUntil
+	if !a.load.trySample(now, a.routes.window.passedCount, isShedding) {
 		return
 	}
 	a.shedder.sampleStride = uint64(a.load.arrivals.perSecond * nonceSampleTime.Seconds() / nonceSampleCount)
-	if now < a.tracker.sheddingUntil {
-		a.shedder.updateThreshold(now, &a.load, &a.routes.window)
+	if isShedding {
+		a.shedder.updateThreshold(&a.load, &a.routes.window, len(a.tracker.held))
 	}
 }
 

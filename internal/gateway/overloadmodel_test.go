@@ -33,6 +33,8 @@ const (
 	modelCommitDelay = 15 * time.Millisecond
 	modelWalletCount = 100_000
 	modelCallTimeout = 5 * time.Second
+	linkDelayPeriod  = 50 * time.Millisecond
+	pauseProbability = 0.2
 	maxModelCallTime = 150 * time.Millisecond
 	// A wallet resends in nonce order, in bursts, and holds its new payments meanwhile.
 	modelResendBurst    = 256
@@ -57,6 +59,10 @@ type modelLoad struct {
 	// The checks stop for stallDuration, stallDelay after surgeStart. The Submit that arrives at surgeStart is late by
 	// reorderDelay.
 	stallDuration, stallDelay, reorderDelay time.Duration
+	// With pauseProbability, a gateway or the checks pause after a step for up to maxPause, as on busy cores.
+	maxPause time.Duration
+	// A gateway's link delays its messages, in their order, by up to maxLinkDelay, which is drawn anew each linkDelayPeriod.
+	maxLinkDelay time.Duration
 }
 
 type modelPayment struct {
@@ -84,7 +90,12 @@ func (w *modelWallet) hasBacklog() bool { return len(w.failed)+len(w.held) > 0 }
 type modelGateway struct {
 	*Machine
 	leaderInbox
-	outgoing []*modelPayment
+	outgoing    []*modelPayment
+	pausedUntil monotime.Time
+	// linkDelay is the present delay of the link, and arrivalAt when its newest message arrives.
+	linkDelay time.Duration
+	arrivalAt monotime.Time
+	received  []wire.Message
 }
 
 // modelSecond counts the events of one second.
@@ -109,8 +120,11 @@ type clusterModel struct {
 	// checks is the queue of signature checks, and backlogged the wallets with a backlog, in the order of their turns.
 	checks     []*wire.Submit
 	backlogged []*modelWallet
-	events     map[monotime.Time][]func()
-	seconds    []modelSecond
+	// checkBudget is the capacity that has accrued during the pause of the checks.
+	checkBudget       int
+	checksPausedUntil monotime.Time
+	events            map[monotime.Time][]func()
+	seconds           []modelSecond
 }
 
 // unusedRoots is the sequencer.RootBuilder of a block that is never sealed.
@@ -175,12 +189,29 @@ func runClusterModel(load modelLoad) []modelSecond {
 		delete(m.events, m.now)
 		m.sendCalls()
 		for _, g := range m.gateways {
-			m.stepGateway(g, final)
+			if m.getElapsedTime()%linkDelayPeriod == 0 && m.maxLinkDelay > 0 {
+				g.linkDelay = time.Duration(random.Int64N(int64(m.maxLinkDelay))).Truncate(modelStep)
+			}
+			if m.now >= g.pausedUntil {
+				m.stepGateway(g, final)
+				g.pausedUntil = m.now + m.drawPause(random)
+			}
 		}
-		m.checkSignatures()
+		m.checkBudget += countPerStep(m.capacity)
+		if m.now >= m.checksPausedUntil {
+			m.checkSignatures(m.checkBudget)
+			m.checkBudget, m.checksPausedUntil = 0, m.now+m.drawPause(random)
+		}
 		m.stepLeader()
 	}
 	return m.seconds
+}
+
+func (m *clusterModel) drawPause(random *rand.Rand) time.Duration {
+	if m.maxPause == 0 || random.Float64() >= pauseProbability {
+		return 0
+	}
+	return time.Duration(random.Float64() * float64(m.maxPause))
 }
 
 func (m *clusterModel) getElapsedTime() time.Duration { return m.now - monotime.Origin }
@@ -299,6 +330,10 @@ func (m *clusterModel) handleAnswer(g *modelGateway, p *modelPayment, err error)
 }
 
 func (m *clusterModel) stepGateway(g *modelGateway, final *chain.Entry) {
+	for _, message := range g.received {
+		g.HandleMessage(m.now, modelLeader, message)
+	}
+	g.received = nil
 	heartbeat := &wire.Heartbeat{
 		Counter: uint64(m.now), Live: true, Final: final.Position(), Sealed: final.Position(),
 		Epoch: m.committed.Epoch, Tip: m.committed, Committed: m.committed,
@@ -318,29 +353,37 @@ func (m *clusterModel) stepGateway(g *modelGateway, final *chain.Entry) {
 		submit, isSubmit := message.(*wire.Submit)
 		switch {
 		case !isSubmit:
-		case submit.RouteProbe != nil:
-			// QueueTime holds the time of arrival until the probe leaves the queue.
-			submit.RouteProbe.QueueTime = monotime.ToMicroseconds(m.getElapsedTime())
-			m.checks = append(m.checks, submit)
-		case m.reorderDelay > 0 && m.getElapsedTime() >= m.surgeStart:
-			m.runAfter(m.reorderDelay, func() { m.checks = append(m.checks, submit) })
+		case submit.RouteProbe == nil && m.reorderDelay > 0 && m.getElapsedTime() >= m.surgeStart:
+			m.runAfter(m.reorderDelay, func() { m.queueChecks(submit) })
 			m.reorderDelay = 0
+		case m.maxLinkDelay > 0:
+			g.arrivalAt = max(g.arrivalAt, m.now+modelStep+g.linkDelay)
+			m.runAfter(g.arrivalAt-m.now, func() { m.queueChecks(submit) })
 		default:
-			m.checks = append(m.checks, submit)
+			m.queueChecks(submit)
 		}
 	}
 	g.messages = nil
 }
 
-func (m *clusterModel) deliver(origin wire.NodeID, delay time.Duration, message wire.Message) {
-	m.runAfter(delay, func() { m.gateways[origin.Index].HandleMessage(m.now, modelLeader, message) })
+func (m *clusterModel) queueChecks(submit *wire.Submit) {
+	if submit.RouteProbe != nil {
+		// QueueTime holds the time of arrival until the probe leaves the queue.
+		submit.RouteProbe.QueueTime = monotime.ToMicroseconds(m.getElapsedTime())
+	}
+	m.checks = append(m.checks, submit)
 }
 
-func (m *clusterModel) checkSignatures() {
+func (m *clusterModel) deliver(origin wire.NodeID, delay time.Duration, message wire.Message) {
+	g := m.gateways[origin.Index]
+	m.runAfter(delay, func() { g.received = append(g.received, message) })
+}
+
+func (m *clusterModel) checkSignatures(budget int) {
 	if stalledTime := m.getElapsedTime() - m.surgeStart - m.stallDelay; stalledTime >= 0 && stalledTime < m.stallDuration {
 		return
 	}
-	for budget := countPerStep(m.capacity); len(m.checks) > 0 && budget > 0; {
+	for len(m.checks) > 0 && budget > 0 {
 		submit := m.checks[0]
 		if len(submit.Payments) == 0 {
 			if probe := takeFirst(&m.checks).RouteProbe; probe != nil {

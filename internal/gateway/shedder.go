@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -14,17 +13,18 @@ const (
 	// The admitted rate steers the queues, within about correctionTime, to sheddingQueueTime of the service plus
 	// arrivalQueueTime of the arrivals. The second term, at most maxArrivalQueueTime of the service, makes all
 	// gateways converge on the same share of their arrivals.
-	correctionTime      = 150 * time.Millisecond
+	correctionTime      = 300 * time.Millisecond
 	sheddingQueueTime   = 35 * time.Millisecond
-	arrivalQueueTime    = 10 * time.Millisecond
+	arrivalQueueTime    = 8 * time.Millisecond
 	maxArrivalQueueTime = 90 * time.Millisecond
-	// All are refused while the queues hold maxSheddingQueueTime of the service, and maxPeakQueueTime of its peak.
+	// All are held while the queues hold maxSheddingQueueTime of the service, and maxPeakQueueTime of its peak.
 	maxSheddingQueueTime = 160 * time.Millisecond
 	maxPeakQueueTime     = 100 * time.Millisecond
-	// Empty queues hide the capacity, so each such sample adds these shares of both rates to the service.
-	maxIdleBacklogTime = routeProbePeriod / 4
-	idleServiceGrowth  = 0.1
-	idleArrivalGrowth  = 0.03
+	// Empty queues hide the capacity, so each such sample adds these shares of both rates to the service,
+	// and raises it to minPeakRateShare of its peak, from which a stall has taken it.
+	maxIdleQueueTime  = routeProbePeriod / 4
+	idleServiceGrowth = 0.05
+	idleArrivalGrowth = 0.015
 	// The sample of nonces covers nonceSampleTime, or more at a low rate.
 	nonceSampleCount = 1024
 	nonceSampleTime  = 50 * time.Millisecond
@@ -87,22 +87,24 @@ func (s *shedder) rotate(sealedHeight uint64) {
 	s.filter.Rotating.FirstNonce = uint64(math.Exp2(position * position * maxFirstNonceBits))
 }
 
-func (s *shedder) tryAdmit(submission *chainview.Submission, inFlightCount uint64) bool {
-	return inFlightCount < s.maxInFlightCount && (submission.IsSelected || s.filter.TryAdmit(submission.Payment.Nonce))
-}
-
-// updateThreshold follows each sample of load while the gateway sheds.
-func (s *shedder) updateThreshold(now monotime.Time, load *loadMeter, window *admissionWindow) {
-	if s.admittedShare < 1 && window.getBacklogTime(now) <= maxIdleBacklogTime {
-		load.service.perSecond += idleServiceGrowth*load.service.perSecond + idleArrivalGrowth*load.arrivals.perSecond
+// updateThreshold follows each sample of load while the gateway sheds, and holds heldCount payments.
+//
+// It steers by the queue time, which all gateways see alike. Its own payments in flight vary with each of its pauses,
+// and thresholds that differ admit payments behind another gateway's refusal.
+func (s *shedder) updateThreshold(load *loadMeter, window *admissionWindow, heldCount int) {
+	queueTime, jitterTime := window.queues.getQueueTime(), window.queues.getJitterTime()
+	if s.admittedShare < 1 && queueTime <= maxIdleQueueTime && window.countInFlight() < s.maxInFlightCount {
+		grownRate := (1+idleServiceGrowth)*load.service.perSecond + idleArrivalGrowth*load.arrivals.perSecond
+		load.service.perSecond = max(grownRate, minPeakRateShare*window.peakRate)
 	}
 	// A payment counts as in flight until the answer to the next probe.
-	unqueuedTime := window.transitTime + routeProbePeriod/2
-	maxCount := max(load.countServed(maxSheddingQueueTime+unqueuedTime), window.peakRate*maxPeakQueueTime.Seconds())
-	s.maxInFlightCount = 4*extraWindowCount + uint64(maxCount)
+	unqueuedTime := window.transitTime + jitterTime + routeProbePeriod/2
+	peakCount := window.peakRate * (maxPeakQueueTime + jitterTime).Seconds()
+	s.maxInFlightCount = 4*extraWindowCount + uint64(max(load.countServed(maxSheddingQueueTime+unqueuedTime), peakCount))
 	arrivalCount := min(load.arrivals.perSecond*arrivalQueueTime.Seconds(), load.countServed(maxArrivalQueueTime))
-	targetCount := extraWindowCount + load.countServed(sheddingQueueTime+unqueuedTime) + arrivalCount
-	missingCount := targetCount - float64(window.countInFlight())
+	// The queues must outlast the gaps that jitter opens in their input.
+	targetCount := extraWindowCount + load.countServed(sheddingQueueTime+jitterTime/2) + arrivalCount
+	missingCount := targetCount - load.countServed(queueTime) - float64(heldCount)
 	// Payments are parked if this threshold is above another gateway's. Leaving them out makes the thresholds converge.
 	rate := load.service.perSecond - load.parking.perSecond + missingCount/correctionTime.Seconds()
 	s.admittedShare = max(rate, extraWindowCount) / max(load.arrivals.perSecond, 1)

@@ -99,6 +99,21 @@ func TestSheddingRefusesSuffixesOnArrival(t *testing.T) {
 	require.Len(t, g.tracker.byHash, 3)
 }
 
+// A refusal regardless of the nonce would strand the successors that other gateways admit.
+func TestFullQueuesHoldTheSelectedPaymentsBriefly(t *testing.T) {
+	g := newLimitedGateway()
+	g.shedAbove(1)
+	g.admission.shedder.maxInFlightCount = 1
+	g.submitIDs(paymentID{1, 0}, paymentID{2, 0}, paymentID{3, 0}, paymentID{4, 2})
+	require.Equal(t, map[paymentID]error{{4, 2}: chainview.ErrOverloaded}, g.runFor(0))
+	require.Equal(t, []paymentID{{1, 0}}, g.takeQueuedIDs())
+
+	g.admission.load.sampledAt = g.now + time.Minute // No sample replaces the shedder's values.
+	g.pass(1)
+	require.Equal(t, []paymentID{{2, 0}}, g.takeQueuedIDs())
+	require.Equal(t, map[paymentID]error{{3, 0}: chainview.ErrOverloaded}, g.runFor(relapseHoldTime))
+}
+
 func TestSheddingRefusesNoCallForAForwardedPayment(t *testing.T) {
 	g, id := newLimitedGateway(), paymentID{1, 70}
 	g.submitIDs(id)
@@ -195,8 +210,6 @@ func TestShedderAdmitsTheLowestNoncesAndAShareFromTheFirstNonceOn(t *testing.T) 
 	require.Equal(t, map[uint64]int{0: 12, 7: 19, math.MaxUint64: 1}, countAdmitted(901, 0.5, offered))
 	require.Equal(t, offered, countAdmitted(901, 1, offered))
 	require.Equal(t, map[uint64]int{0: 32}, countAdmitted(901, 0.5, map[uint64]int{0: 64}), "no share is left unused")
-	full := &shedder{maxInFlightCount: 5}
-	require.False(t, full.tryAdmit(&chainview.Submission{IsSelected: true}, 5), "the queues are full")
 }
 
 func TestFloodOfNewAccountsRefusesNoOldAccount(t *testing.T) {
@@ -247,7 +260,7 @@ func TestOnlyARisenLoadOnWorkingProducersIsASurge(t *testing.T) {
 			for end := now + time.Duration(next.milliseconds)*time.Millisecond; now < end; now += loadSamplePeriod {
 				meter.arrivals.count = uint64(next.arrivalRate) * uint64(loadSamplePeriod.Milliseconds())
 				passedCount += uint64(next.serviceRate) * uint64(loadSamplePeriod.Milliseconds())
-				meter.trySample(now, passedCount)
+				meter.trySample(now, passedCount, false)
 				isSurge = isSurge || meter.isSurge(now)
 			}
 		}

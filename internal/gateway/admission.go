@@ -73,7 +73,7 @@ type admissionWindow struct {
 	// transitTime is the least time of an answer outside the queues, and recentTransitTime that since transitSampledAt.
 	transitTime, recentTransitTime time.Duration
 	transitSampledAt               monotime.Time
-	queues                         queueMeter
+	jitter                         jitterMeter
 	// passed holds passedCount at the first answer of recent rounds, up to passedRound. The newest is last.
 	passed      [rateAnswerCount + 1]paymentMark
 	passedRound uint64
@@ -143,7 +143,7 @@ func (w *admissionWindow) resizeWindow(now monotime.Time) {
 	rate := float64(w.passedCount-w.passed[0].count) / max(now-w.passed[0].at, targetQueueTime).Seconds()
 	w.peakRate = max(w.peakRate*peakRateDecay, rate)
 	rate = max(rate, minPeakRateShare*w.peakRate)
-	unqueuedTime := w.transitTime + w.queues.getJitterTime() + routeProbePeriod
+	unqueuedTime := w.transitTime + w.jitter.getJitterTime() + routeProbePeriod
 	w.windowCount = extraWindowCount + uint64(rate*(targetQueueTime+unqueuedTime).Seconds())
 }
 
@@ -160,16 +160,13 @@ func (w *admissionWindow) markPassed(flow *routeFlow, passedCount uint64) {
 
 // observeAnswer records the answer to a probe of one of the last roundHistoryLength rounds.
 func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *routeFlow, queueTime time.Duration) {
-	previousCount := w.passedCount
-	w.markPassed(flow, flow.sentCounts[round%roundHistoryLength])
-	w.queues.observeReport(now, queueTime, w.passedCount-previousCount)
-	if round <= w.passedRound {
+	if w.markPassed(flow, flow.sentCounts[round%roundHistoryLength]); round <= w.passedRound {
 		return
 	}
 	w.passedRound = round
 	roundTrip := now - w.roundStarts[round%roundHistoryLength].at
 	w.observeTransit(now, max(roundTrip-queueTime, 0))
-	w.queues.observeRound(roundTrip - w.transitTime - queueTime)
+	w.jitter.observeRound(roundTrip - w.transitTime - queueTime)
 	queueTime = max(queueTime, roundTrip-w.transitTime)
 	w.resizeWindow(now)
 

@@ -11,8 +11,6 @@ const (
 	// demandSmoothingTime is the time constant of loadMeter.demand, and smoothingTime that of the other rates.
 	demandSmoothingTime = 50 * time.Millisecond
 	smoothingTime       = 200 * time.Millisecond
-	// sheddingSmoothingTime replaces smoothingTime while the gateway sheds: noise sets the gateways' thresholds apart.
-	sheddingSmoothingTime = 400 * time.Millisecond
 	// The earlier arrival rate is one or two earlierSamplePeriod old.
 	earlierSamplePeriod = time.Second
 	// In a surge, minSurgeRatio times as many payments arrive as are served, for minSurgeDuration.
@@ -54,7 +52,7 @@ type loadMeter struct {
 }
 
 // trySample updates the rates if a sample is due, and reports whether it was.
-func (m *loadMeter) trySample(now monotime.Time, passedCount uint64, isShedding bool) bool {
+func (m *loadMeter) trySample(now monotime.Time, passedCount uint64) bool {
 	elapsed := now - m.sampledAt
 	if elapsed < loadSamplePeriod {
 		return false
@@ -62,13 +60,9 @@ func (m *loadMeter) trySample(now monotime.Time, passedCount uint64, isShedding 
 	// The count starts again with the probes.
 	m.service.count = passedCount - min(m.passedCount, passedCount)
 	m.sampleDemand(elapsed)
-	timeConstant := smoothingTime
-	if isShedding {
-		timeConstant = sheddingSmoothingTime
-	}
-	m.arrivals.takeSample(elapsed, timeConstant)
-	m.service.takeSample(elapsed, timeConstant)
-	m.parking.takeSample(elapsed, timeConstant)
+	m.arrivals.takeSample(elapsed, smoothingTime)
+	m.service.takeSample(elapsed, smoothingTime)
+	m.parking.takeSample(elapsed, smoothingTime)
 	m.sampledAt = now
 	m.passedCount = passedCount
 	if now-m.earlierSampledAt >= earlierSamplePeriod {

@@ -222,7 +222,7 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 	}
 	if len(t.held) > 0 && a.isOverloadLasting(now) {
 		a.extendShedding(now)
-		a.shedder.updateThreshold(&a.load, &a.routes.window, 0)
+		a.shedder.updateThreshold(now, &a.load, &a.routes.window, 0)
 		for len(t.held) > 0 {
 			a.refuseHeld(now, takeFirst(&t.held))
 		}
@@ -231,13 +231,12 @@ func (a *admissionControl) releaseHeld(now monotime.Time) {
 
 func (a *admissionControl) measureLoad(now monotime.Time) {
 	a.shedder.sealedHeight = max(a.shedder.sealedHeight, a.replica.View().Sealed().Block)
-	isShedding := now < a.tracker.sheddingUntil
-	if !a.load.trySample(now, a.routes.window.passedCount, isShedding) {
+	if !a.load.trySample(now, a.routes.window.passedCount) {
 		return
 	}
 	a.shedder.sampleStride = uint64(a.load.arrivals.perSecond * nonceSampleTime.Seconds() / nonceSampleCount)
-	if isShedding {
-		a.shedder.updateThreshold(&a.load, &a.routes.window, len(a.tracker.held))
+	if now < a.tracker.sheddingUntil {
+		a.shedder.updateThreshold(now, &a.load, &a.routes.window, len(a.tracker.held))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -15,16 +16,16 @@ const (
 	// gateways converge on the same share of their arrivals.
 	correctionTime      = 300 * time.Millisecond
 	sheddingQueueTime   = 35 * time.Millisecond
-	arrivalQueueTime    = 8 * time.Millisecond
+	arrivalQueueTime    = 10 * time.Millisecond
 	maxArrivalQueueTime = 90 * time.Millisecond
 	// All are held while the queues hold maxSheddingQueueTime of the service, and maxPeakQueueTime of its peak.
 	maxSheddingQueueTime = 160 * time.Millisecond
 	maxPeakQueueTime     = 100 * time.Millisecond
 	// Empty queues hide the capacity, so each such sample adds these shares of both rates to the service,
 	// and raises it to minPeakRateShare of its peak, from which a stall has taken it.
-	maxIdleQueueTime  = routeProbePeriod / 4
-	idleServiceGrowth = 0.05
-	idleArrivalGrowth = 0.015
+	maxIdleBacklogTime = routeProbePeriod / 4
+	idleServiceGrowth  = 0.1
+	idleArrivalGrowth  = 0.03
 	// The sample of nonces covers nonceSampleTime, or more at a low rate.
 	nonceSampleCount = 1024
 	nonceSampleTime  = 50 * time.Millisecond
@@ -88,23 +89,20 @@ func (s *shedder) rotate(sealedHeight uint64) {
 }
 
 // updateThreshold follows each sample of load while the gateway sheds, and holds heldCount payments.
-//
-// It steers by the queue time, which all gateways see alike. Its own payments in flight vary with each of its pauses,
-// and thresholds that differ admit payments behind another gateway's refusal.
-func (s *shedder) updateThreshold(load *loadMeter, window *admissionWindow, heldCount int) {
-	queueTime, jitterTime := window.queues.getQueueTime(), window.queues.getJitterTime()
-	if s.admittedShare < 1 && queueTime <= maxIdleQueueTime && window.countInFlight() < s.maxInFlightCount {
+func (s *shedder) updateThreshold(now monotime.Time, load *loadMeter, window *admissionWindow, heldCount int) {
+	if s.admittedShare < 1 && window.getBacklogTime(now) <= maxIdleBacklogTime {
 		grownRate := (1+idleServiceGrowth)*load.service.perSecond + idleArrivalGrowth*load.arrivals.perSecond
 		load.service.perSecond = max(grownRate, minPeakRateShare*window.peakRate)
 	}
-	// A payment counts as in flight until the answer to the next probe.
+	// A payment counts as in flight until the answer to the next probe. Half of the jitter is its mean, and the other
+	// half keeps the queues from running empty.
+	jitterTime := window.jitter.getJitterTime()
 	unqueuedTime := window.transitTime + jitterTime + routeProbePeriod/2
 	peakCount := window.peakRate * (maxPeakQueueTime + jitterTime).Seconds()
 	s.maxInFlightCount = 4*extraWindowCount + uint64(max(load.countServed(maxSheddingQueueTime+unqueuedTime), peakCount))
 	arrivalCount := min(load.arrivals.perSecond*arrivalQueueTime.Seconds(), load.countServed(maxArrivalQueueTime))
-	// The queues must outlast the gaps that jitter opens in their input.
-	targetCount := extraWindowCount + load.countServed(sheddingQueueTime+jitterTime/2) + arrivalCount
-	missingCount := targetCount - load.countServed(queueTime) - float64(heldCount)
+	targetCount := extraWindowCount + load.countServed(sheddingQueueTime+unqueuedTime) + arrivalCount
+	missingCount := targetCount - float64(window.countInFlight()) - float64(heldCount)
 	// Payments are parked if this threshold is above another gateway's. Leaving them out makes the thresholds converge.
 	rate := load.service.perSecond - load.parking.perSecond + missingCount/correctionTime.Seconds()
 	s.admittedShare = max(rate, extraWindowCount) / max(load.arrivals.perSecond, 1)

@@ -260,7 +260,7 @@ func TestOnlyARisenLoadOnWorkingProducersIsASurge(t *testing.T) {
 			for end := now + time.Duration(next.milliseconds)*time.Millisecond; now < end; now += loadSamplePeriod {
 				meter.arrivals.count = uint64(next.arrivalRate) * uint64(loadSamplePeriod.Milliseconds())
 				passedCount += uint64(next.serviceRate) * uint64(loadSamplePeriod.Milliseconds())
-				meter.trySample(now, passedCount, false)
+				meter.trySample(now, passedCount)
 				isSurge = isSurge || meter.isSurge(now)
 			}
 		}

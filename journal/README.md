@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [holding](holding.md): Holding payments instead of refusing them.
 - [sender-queues](sender-queues.md): One queue for each sender, since replaced.
 - [shedding-by-nonce](shedding-by-nonce.md): Refusing the highest nonces first.
+- [overload-under-jitter](overload-under-jitter.md): Why shedding sustained itself, and cheaper refusals.
 - [polls-and-herds](polls-and-herds.md): Polls and reconnections give way to payments.
 - [flash-sale-and-reads](flash-sale-and-reads.md): A flash sale, and the time of each read.
 

@@ -39,7 +39,9 @@ func NewBackend(branch *Branch) *Backend {
 }
 
 // GetNonceFilter reports no overload.
-func (b *Backend) GetNonceFilter() (chainview.NonceFilter, bool) { return chainview.NonceFilter{}, false }
+func (b *Backend) GetNonceFilter() (chainview.NonceFilter, bool) {
+	return chainview.NonceFilter{}, false
+}
 
 // Publish shows branch up to last. unapplied is described at chainview.View.
 func (b *Backend) Publish(branch *Branch, last *chain.Entry, unapplied ...*chain.Entry) {

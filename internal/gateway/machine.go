@@ -217,6 +217,8 @@ type Status struct {
 	// TrackedCount is the number of payments that are not yet released, final or refused.
 	TrackedCount int
 	Routes       []RouteStatus
+	// IsLight is set if the view has no accounts, and only this node's payments.
+	IsLight bool
 }
 
 // GetStatus returns the status after the last Step.
@@ -227,6 +229,7 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 		Counters: m.tracker.counters, Freshness: m.GetProofs().Evaluate(now), Leader: leader, Source: m.stream.source,
 		SealedHeight: view.Sealed().Block, FinalHeight: view.Final.Block, KnownFinalHeight: max(m.replica.KnownFinal().Block, view.Final.Block),
 		LeaderProgressAge: m.upstream.anyLeader.GetProgressAge(now), TrackedCount: len(m.tracker.byHash), Routes: m.router.routes.listStatuses(),
+		IsLight: m.isLight(),
 	}
 	for index := range m.upstream.brokers {
 		status.BrokerProgressAges = append(status.BrokerProgressAges, m.upstream.brokers[index].breaker.GetProgressAge(now))

@@ -84,6 +84,8 @@ type GatewayReport struct {
 	Leader             string                `json:"leader,omitempty"`
 	LeaderProgressAge  float64               `json:"leaderProgressAge"`
 	BrokerProgressAges []float64             `json:"brokerProgressAges,omitempty"`
+	// IsLight is set on a light gateway, which answers no lookups.
+	IsLight bool `json:"isLight,omitempty"`
 	// FreshnessBound is the age of progress at which a breaker opens.
 	FreshnessBound float64 `json:"freshnessBound,omitempty"`
 	// Latencies holds one element for each recent second, newest first.
@@ -182,6 +184,7 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 		BlockReport:  m.blocks.buildReport(time.Now()),
 		IsFinalFresh: freshness.Final, IsProvisionalFresh: freshness.Provisional, IsPreconfirming: freshness.Preconfirming,
 		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: latencies, LatencyMaxima: latencyMaxima, status: status,
+		IsLight: status.IsLight,
 	}
 	if view, _ := source.GetView(); view != nil {
 		final, newest := view.GetFinalSchedule(m.options.Genesis), view.GetSchedule(m.options.Genesis)

@@ -150,6 +150,7 @@ func (p *Process) startMonitor() error {
 		Endpoints:   p.StatusEndpoints,
 		BuildReport: m.Observer.BuildReport,
 		GetBackend:  m.getBackend,
+		IsLight:     p.IsLightGateway(),
 		Verifier:    p.TokenVerifier,
 	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{}))

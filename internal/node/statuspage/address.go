@@ -81,7 +81,7 @@ func (s *server) newAddressHandler(find func(context.Context, common.Address) (*
 
 // findLocalAccount needs a view that a quorum has just vouched for, so that it shows no old balance as current.
 func (s *server) findLocalAccount(ctx context.Context, address common.Address) (*Account, error) {
-	backend, err := s.GetBackend()
+	backend, err := s.getLookupBackend()
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func listRecentPayments(
 // findAccount asks the nodes with the freshest views in turn.
 func (s *server) findAccount(ctx context.Context, address common.Address) (*Account, error) {
 	nodes := s.getCluster().listLookupNodes()
-	lastError := errors.New("no gateway or producer is reachable")
+	lastError := errors.New("no gateway with a ledger and no producer is reachable")
 	for _, node := range nodes[:min(len(nodes), maxAddressNodeCount)] {
 		account, err := s.askForAccount(ctx, node, address)
 		if err == nil {

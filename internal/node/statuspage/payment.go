@@ -80,7 +80,7 @@ func (s *server) newPaymentHandler(find func(context.Context, common.Hash) (*Pay
 }
 
 func (s *server) findLocalPayment(ctx context.Context, hash common.Hash) (*Payment, error) {
-	backend, err := s.GetBackend()
+	backend, err := s.getLookupBackend()
 	if err != nil {
 		return nil, err
 	}
@@ -99,10 +99,12 @@ func (s *server) findLocalPayment(ctx context.Context, hash common.Hash) (*Payme
 	return payment, nil
 }
 
-// listLookupNodes returns the nodes to ask about a payment, with the freshest views first, and gateways before producers.
+// listLookupNodes returns the nodes with a ledger, with the freshest views first, and gateways before producers.
 func (c *Cluster) listLookupNodes() []*Node {
 	sortByFreshness := func(nodes []*Node) []*Node {
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return node.getView() == nil })
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool {
+			return node.getView() == nil || node.getView().IsLight
+		})
 		slices.SortStableFunc(nodes, func(first, second *Node) int { return cmp.Compare(second.getService(), first.getService()) })
 		return nodes
 	}
@@ -116,7 +118,7 @@ func (c *Cluster) listLookupNodes() []*Node {
 func (s *server) findPayment(ctx context.Context, hash common.Hash) (*Payment, error) {
 	nodes := s.getCluster().listLookupNodes()
 	if len(nodes) == 0 {
-		return nil, errors.New("no gateway or producer is reachable")
+		return nil, errors.New("no gateway with a ledger and no producer is reachable")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -50,6 +50,8 @@ type Options struct {
 	Verifier *access.Verifier
 	// GetBackend returns the node's chain. It fails on a broker.
 	GetBackend func() (chainview.Backend, error)
+	// IsLight is set on a light gateway.
+	IsLight bool
 }
 
 type server struct {
@@ -80,6 +82,14 @@ func Register(mux *http.ServeMux, options Options) {
 	mux.HandleFunc("GET /status/cluster/payments/{hash}", s.newPaymentHandler(s.findPayment))
 	mux.HandleFunc("GET "+nodeAddressPath+"{address}", s.newAddressHandler(s.findLocalAccount))
 	mux.HandleFunc("GET /status/cluster/addresses/{address}", s.newAddressHandler(s.findAccount))
+}
+
+// getLookupBackend fails on a light gateway, whose view lacks the accounts, other nodes' payments and some notices.
+func (s *server) getLookupBackend() (chainview.Backend, error) {
+	if s.IsLight {
+		return nil, fmt.Errorf("%w: %s is a light gateway, and a lookup needs a ledger", chainview.ErrUnavailable, s.Node)
+	}
+	return s.GetBackend()
 }
 
 // writeJSON lets the pages of the other nodes read the answer, so that a page outlives the node that served it.

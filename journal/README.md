@@ -62,6 +62,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [scrub](scrub.md): Finding and repairing corruption.
 - [restart](restart.md): Starting quickly with a large ledger.
 - [snapshot-deltas](snapshot-deltas.md): Deltas between the snapshots of a large ledger.
+- [soak](soak.md): 30 minutes at 50,000 payments/s with an object storage, and deltas under SIGKILL.
 
 ## Gateways and APIs
 

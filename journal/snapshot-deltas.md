@@ -122,5 +122,5 @@ That just misses 10 s, at the worst moment of a chain with 500,000 payments/s.
 - Time a whole node of 100 million wallets on a quiet machine, and the p99 at a client. The benchmark has no entry store, index or network.
 - Each delta's read begins only when the one before has been applied, so the deltas take twice the disk's time.
 - New accounts and records of a delta are applied on one core. A load that mostly writes records gains little, and was not timed.
-- A process test that reaches a delta without a changed constant.
+- A process test in CI that reaches a delta without a changed constant. [soak](soak.md#deltas-under-sigkill) has one run by script.
 - A gateway without stored state, or a producer with an empty disk, still downloads 6 GB.

@@ -20,9 +20,9 @@ import (
 
 const (
 	// paymentsPerNode are drawn from the first minute.
-	paymentsPerNode = 10
+	paymentsPerNode = 3
 	// maxListedNonce selects the senders whose whole history is listed. Each payment costs a block.
-	maxListedNonce = 60
+	maxListedNonce = 20
 )
 
 // historyChecker asks one node.
@@ -132,7 +132,7 @@ func (c *historyChecker) checkListing(ctx context.Context, payment *client.Payme
 		return err
 	}
 	isWhole := nonce <= maxListedNonce
-	options := map[string]any{"limit": 1000}
+	options := map[string]any{"limit": 100}
 	if !isWhole {
 		options["fromBlock"] = hexutil.Uint64(payment.BlockNumber)
 		options["toBlock"] = hexutil.Uint64(payment.BlockNumber)

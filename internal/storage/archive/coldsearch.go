@@ -180,9 +180,8 @@ func (r coldReader) ReadPaymentPage(
 		return nil, err
 	}
 	groups := groupByBlock(answer.slots)
-	maxBlockCount := r.cold.cache.pacer.countBlocksPerAnswer()
-	page := &archiveapi.PaymentPage{IsLast: len(answer.slots) < limit && len(groups) <= maxBlockCount}
-	groups = groups[:min(len(groups), maxBlockCount)]
+	page := &archiveapi.PaymentPage{IsLast: len(answer.slots) < limit && len(groups) <= maxColdBlocksPerAnswer}
+	groups = groups[:min(len(groups), maxColdBlocksPerAnswer)]
 	if !page.IsLast {
 		through = groups[len(groups)-1][0].Block
 	}

@@ -31,10 +31,10 @@ One bench process carries the whole run. It takes 28 to 30 GB, and 8 to 9 minute
 
 The first guess for the second run was the merges of index files, which cost SeaweedFS 2.3 cores for 20 s. They explain a smaller episode at 150 s. The lasting load had another cause, which the next run showed.
 
-### A bound for the reads of expired blocks
+### A bound for the reads of expired blocks, which was removed again
 
-Every class of a producer's history requests had a bound on its CPU time, except those from the storage, "because they mostly wait". They do not when blocks are large.
-`blockReadPacer` now gives them 128 MiB/s, and refuses a read that would wait over 250 ms. A page of a listing covers no more blocks than that admits at once.
+Every class of a producer's history requests has a bound on its CPU time, except those from the storage, "because they mostly wait". They do not when blocks are large.
+a15df2f8 gave them 128 MiB/s, and refused a read that would wait over 250 ms.
 
 A duty cycle, as for local lookups, was rejected: it would count the storage's round trip as work, and so throttle small blocks. Reading only a payment's bytes would skip the check of the block's hash links.
 
@@ -45,7 +45,8 @@ On the idle chain of the next section, one producer got 200 reads a second of pa
 | Without the bound | 1.75, 1.48, 1.49 | 1,500, 1,500, 1,518 | 144, 120, 119 |
 | With it | 0.65, 0.62, 0.61 | 1,024, 1,055, 1,025 | 65, 65, 65 |
 
-So the bound costs old reads. The collapsed run was not repeated with it.
+The collapsed run was not repeated with it. It was reverted, because `zanzibar_listPayments` fills its page however long that takes. By calculation, the default page of 100 payments in blocks of 7 MB then needs 5.5 s.
+The SDK gives up an attempt after 4 s, and the cache holds too few blocks for the next to get further. **So these reads still have no bound on their CPU time.**
 
 ## The run
 
@@ -102,7 +103,15 @@ The bench also polls payments that the leader has not seen yet. So SeaweedFS got
 
 ## The same chain as its user
 
-@VERIFY@
+| Check | Result |
+| --- | --- |
+| Block hash, receipt, verified proof and the sender's listing, for payments of the first minute, whose blocks no producer held | Right for 51 payments on all six nodes, after the two rows below, without the bound and with pages of 100. Receipts took up to 33 ms. One sender's whole history was listed, and matched its nonce. A third pass was ended after 25 s, at its last node. |
+| A wiped producer | Ready after 20 s |
+| SIGKILL and start of all nodes | Ready within 2 s. All six gave the same balances and nonces of 100,000 wallets as before. |
+| The producers' disks | From 3.9 GiB back under 1 GiB, 7 minutes after the load |
+
+**Two earlier passes hung in a listing,** with the bound, pages of 1,000 and a storage that was busy with merges. One made 25 calls in 100 s without an error, which fits the SDK's timeout. The address was not recorded, so the cause above is inferred.
+The steps of `experiments/soak/verify` were therefore run one by one.
 
 ## Deltas under SIGKILL
 
@@ -135,6 +144,7 @@ The storage takes 144 bytes per payment for the blocks, and 65 for each producer
 
 ## What remains
 
+- A page of a listing should end after about a second, with `hasMore`. Without that, a large page of old payments can outlast every attempt, with or without the bound. Then restore a15df2f8.
 - Repeat the run with the storage on a machine of its own, and with idle neighbors.
 - A filter for each index file in the storage would answer most unknown hashes without a request. It needs a new format, and 1 to 2 bytes of memory or disk per payment.
   Delaying the search until a payment in flight has arrived would help only this workload, because a wallet polls after its payment was accepted.

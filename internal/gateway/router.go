@@ -182,6 +182,10 @@ func (r *router) probeRoutes(now monotime.Time) {
 	}
 	for index := range t.routes {
 		checker := t.routes[index].checker
+		// Without probes the route counts as slow, and is not even a last resort.
+		if producer := getFirstProducer(checker, leader); producer != leader && r.upstream.isProducerCatchingUp(now, producer) {
+			continue
+		}
 		r.environment.Send(getClientAddress(checker), &wire.Submit{
 			Origin: r.id, NextHop: getFirstProducer(checker, leader), RouteProbe: &wire.RouteProbe{Checker: checker, Round: t.round},
 		})

@@ -67,7 +67,7 @@ func (s *stream) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool
 		return wire.NodeID{}, false
 	}
 	for offset := int(s.id.Index) + s.brokerOffset; ; offset++ {
-		if index := offset % len(u.brokers); u.brokers[index].breaker.IsClosed(now) {
+		if index := offset % len(u.brokers); u.isBrokerCurrent(now, index) {
 			if skipCount == 0 {
 				return wire.Broker(uint8(index)), true
 			}

@@ -42,6 +42,8 @@ type producerLink struct {
 	leader                                       uint8
 	isOverloaded, isDelegating, isLeaderIndirect bool
 	holder                                       holderTracker
+	// isCatchingUp is set from a silence of catchUpSilence until the producer reports a batch of a recent block.
+	isCatchingUp bool
 	// A payment that is sent from handoverAt on reaches the producer after its planned handover to successor.
 	// handoverAt is 0 if it plans none.
 	handoverAt monotime.Time
@@ -51,6 +53,8 @@ type producerLink struct {
 type brokerLink struct {
 	probeTimer
 	breaker breaker.Breaker
+	// tipBlock is the block of the tip in the newest report.
+	tipBlock uint64
 }
 
 // upstreamOwner receives the events of an upstream that affect the payments in flight or the stream.
@@ -256,6 +260,7 @@ func (u *upstream) handleBrokerReport(now monotime.Time, from wire.Address, repo
 	if isRecent && !report.Recovering && from.Node.Role == wire.RoleBroker && int(from.Node.Index) < len(u.brokers) {
 		link := &u.brokers[from.Node.Index]
 		link.breaker.Observe(now, sentAt)
+		link.tipBlock = report.Tip.Block
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
 	}
 }
@@ -273,6 +278,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 			u.owner.handleForwardingLoss(report.Producer)
 		}
 		link.forwardingLossCount = report.ForwardingLossCount
+		link.isCatchingUp = u.isProducerCatchingUp(now, report.Producer) && !u.hasRecentBatch(report.Stored)
 		link.reportedAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		link.periodExtension, link.isLeaderIndirect = 0, report.IsLeaderIndirect
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
@@ -369,7 +375,7 @@ func (u *upstream) handleHeartbeat(now monotime.Time, from wire.Address, heartbe
 	}
 }
 
-// listProducers returns the producers in reach, the followers of the leader first.
+// listProducers returns the producers in reach: the current followers of the leader, the leader, and the others.
 func (u *upstream) listProducers(now monotime.Time) []wire.NodeID {
 	leader, _ := u.findRoutingLeader(now)
 	var followers, others []wire.NodeID
@@ -378,7 +384,8 @@ func (u *upstream) listProducers(now monotime.Time) []wire.NodeID {
 	for index := range members.Members().AllFrom(members.GetMember(uint64(u.id.Index))) {
 		switch {
 		case !u.isReachable(now, index):
-		case index != leader && u.producers[index].leader == leader && u.liveLeader.IsClosed(now):
+		case index != leader && u.producers[index].leader == leader && u.liveLeader.IsClosed(now) &&
+			!u.isProducerCatchingUp(now, index):
 			followers = append(followers, wire.Producer(index))
 		case index == leader:
 			others = append([]wire.NodeID{wire.Producer(index)}, others...)

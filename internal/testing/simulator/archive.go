@@ -74,7 +74,7 @@ func (c *cluster) downloadBlock(client *node, number uint64) (*chain.Block, time
 	if server == nil {
 		return nil, duration
 	}
-	return c.history.blocks[number], duration
+	return c.history.blocks[number], duration + client.extraDownloadDuration
 }
 
 func (c *cluster) findFinalPayment(client *node, hash common.Hash, through uint64) (*chainview.PaymentRecord, time.Duration, error) {

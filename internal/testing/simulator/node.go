@@ -73,6 +73,8 @@ type node struct {
 	keys        *linkauth.KeyState
 	// hiddenPauses lists the pauses that the clock did not see. The last may still be in force.
 	hiddenPauses []*timeRange
+	// extraDownloadDuration is added to each of its block downloads, as the size of a busy block would.
+	extraDownloadDuration time.Duration
 }
 
 // incarnation is what a node loses when it stops.

@@ -15,26 +15,16 @@ import (
 
 // StreamBlocks downloads the blocks from first on, and parses them with decode. It ends after last, or where a
 // producer's stored blocks do. A response that breaks is resumed at the block that it was in.
-// A long download outlasts a turn, so it moves to a follower at the next block when its source starts to lead.
 func (c *Client) StreamBlocks(ctx context.Context, first, last uint64, decode func([]byte) (*chain.Block, error)) *blockpipeline.Pipeline {
 	return blockpipeline.Start(ctx, func(ctx context.Context, emit blockpipeline.EmitFunc) error {
 		for next, isFinished := first, false; !isFinished && next <= last; {
 			start := next
 			arguments := &archiveapi.Query{From: chain.Slot{Block: start}, Height: last, IncludesFinality: c.finalityHandler.Load() != nil}
-			leader, hasLeader := c.getLeader()
 			err := c.call(ctx, archiveapi.RangeMethod, arguments, func(answer *response) error {
 				var err error
-				// A source that leads already was chosen because no follower answered.
-				wasLeading := hasLeader && leader == answer.source
 				for err == nil {
 					if err = c.readRangeBlock(answer, next, arguments.IncludesFinality, decode, emit); err == nil {
 						next++
-						leader, hasLeader := c.getLeader()
-						isLeading := hasLeader && leader == answer.source
-						if isLeading && !wasLeading {
-							return nil
-						}
-						wasLeading = isLeading
 					}
 				}
 				if isFinished = errors.Is(err, io.EOF); next > start {

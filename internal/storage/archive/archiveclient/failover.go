@@ -14,7 +14,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
-	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
@@ -101,7 +100,6 @@ func (c *Client) orderProducers() []*producer {
 // response is an answer whose headers have arrived. Reading it fails once it makes no progress.
 type response struct {
 	*http.Response
-	source wire.NodeID
 	timer  *time.Timer
 	cancel context.CancelCauseFunc
 }
@@ -132,7 +130,7 @@ func (p *producer) post(ctx context.Context, method string, requestBody []byte) 
 	if method == archiveapi.SnapshotMethod || method == archiveapi.IndexMethod {
 		timeout = snapshotHeaderTimeout
 	}
-	answer := &response{source: p.Node, cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errNoProgress) })}
+	answer := &response{cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errNoProgress) })}
 	defer answer.timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.BaseURL+archiveapi.PathPrefix+method, bytes.NewReader(requestBody))
 	if err == nil {

@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [idle-subscribers](idle-subscribers.md): The memory and CPU time of an idle subscriber.
 - [cursor-anchor](cursor-anchor.md): Cursors after a restore.
 - [catch-up-herd](catch-up-herd.md): Many gateways and readers that catch up at once.
+- [returning-nodes](returning-nodes.md): A producer or broker that returns under a heavy load.
 
 ## Overload
 

@@ -397,3 +397,4 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | test-14 | fixed | [a test sent its payment before the survivor had stepped down](bugs/test-14-send-before-the-survivor-stepped-down.md) |
 | test-15 | fixed | [a test required a repaired segment to have its earlier bytes](bugs/test-15-repaired-segment-has-more-proofs.md) |
 | test-16 | fixed | [the checker took the bound of promise 5 from the genesis](bugs/test-16-checker-ignores-a-changed-round-trip.md) |
+| test-17 | fixed | [the simulator read voids from a light gateway's own view](bugs/test-17-voids-read-from-a-light-gateway.md) |

@@ -146,7 +146,7 @@ The checks compare messages and clients' answers with what the simulated disks h
 | I1 seal isolation | No fault of the log delays a seal. |
 | I2 finality | All final and committed positions lie on one chain and on two disks. No ack breaks a promise. |
 | I3 durability | An ack follows the broker's fsync. A preconfirmation follows three brokers' and two producers'. |
-| I4 position, void report | A preconfirmed payment is final at its slot, or a void mark by a producer that lacked it covers the slot, and every node reports the void. |
+| I4 position, void report | A preconfirmed payment is final at its slot, or a void mark by a producer that lacked it covers the slot, and every node with a ledger reports the void. The node that gave the preconfirmation does so within 5 s of showing the mark, and for a light gateway its replica, if that applied the batch. |
 | I5 cadence | While a producer with a chain runs, some producer seals every 1.5 s. A seal counts when it is written, also at a height that was sealed before. Every 1.5 s, some node also serves a whole block that no node had shown, or a producer shows one that it lost and wrote again. Some view holds a new block, and some node shows a new height, every 1.5 s. After more than one loss of a producer, the last does not bind one that lacks the greatest height, or that follows a shorter chain while a link to a peer is faulty or as a peer stops, or that would have to write a chain's second solo seal then or without a second voter; and no view need take a block whose producer has stopped or left it, up to a gap of 3 s. |
 | I6 outcome | An accepted payment is on two disks, is sealed or rejected in 30 s, and is final at most once. Resending it gives the same outcome. |
 | I7 freshness | No preconfirmation is served without recent answers of a broker majority, and no old view as current. Time for which the node's own clock was suspended does not count. |

@@ -11,6 +11,9 @@ import (
 // A light gateway runs the same machine on excerpts: it gets every entry's header, but only its own payments, and has
 // no accounts. Its proofs of freshness, its certificates and its reverts therefore follow the same rules.
 //
+// Its record of a payment is no answer to a read. It lacks the notices of the blocks that it has skipped, and it derives
+// no voids from a mark, because a slot outside its excerpts may hold another node's copy of the same payment.
+//
 // It cannot see a copy of a payment that another node has submitted. So after a refusal for a used nonce, it ends the
 // calls with a chainview.NeedsReplicaError, and the API repeats them on a full gateway.
 // So it does for a payment that it cannot submit for lack of a quorum, because that one may have been accepted before.

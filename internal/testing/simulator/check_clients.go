@@ -174,8 +174,9 @@ type promise struct {
 	certificate *chain.Certificate
 }
 
-// checkPromises requires that a node reports the void of its own preconfirmation within voidTimeout of showing the mark.
+// checkPromises requires that a node reports the void of each of f.promises within voidTimeout of showing the mark.
 func (c *cluster) checkPromises(f *follower) {
+	c.adoptLightPromises(f)
 	f.promises = slices.DeleteFunc(f.promises, func(given *promise) bool {
 		entries, isFinal := f.view.GetEntries(given.slot.Block), given.slot.Block <= f.view.Final.Block
 		if isFinal {

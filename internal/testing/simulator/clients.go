@@ -104,6 +104,8 @@ type clients struct {
 	readCount, statusCount int
 	// handOffCount counts the calls that a light gateway has repeated on the full one.
 	handOffCount int
+	// lightPromises holds the preconfirmations of light gateways until their block is final on the full one.
+	lightPromises []*lightPromise
 }
 
 // createWallets funds the wallets in the genesis, and returns the opening state.
@@ -281,7 +283,7 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 	c.checkAnswer(f, made)
 	if record.Status == chainview.StatusPreconfirmed {
 		f.preconfirmedAt = max(f.preconfirmedAt, made.startedAt)
-		f.promises = append(f.promises, &promise{payment: p, slot: record.Slot})
+		c.recordPromise(f, &promise{payment: p, slot: record.Slot})
 		certificate := f.machine.Replica().GetCertificates(record.Slot.Block).Attached
 		f.proofs.owed = append(f.proofs.owed, promise{payment: p, slot: record.Slot, certificate: certificate})
 	}

@@ -34,7 +34,8 @@ type follower struct {
 	brokerSentAt [brokerCount]time.Duration
 	// preconfirmedAt is the start of the newest call that ended with a preconfirmation.
 	preconfirmedAt time.Duration
-	// promises holds the preconfirmations that this process gave and has not yet shown as honored or void.
+	// promises holds the preconfirmations that this process has not yet shown as honored or void: its own, and on the
+	// full gateway those of the light ones.
 	promises []*promise
 	proofs   proofArchiver
 }

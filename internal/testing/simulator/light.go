@@ -46,10 +46,53 @@ func (f *follower) expandExcerpts(message wire.Message) wire.Message {
 	return expanded
 }
 
+// getFullGateway returns the gateway that answers the reads of the light ones.
+func (c *cluster) getFullGateway() *node { return c.getNode(wire.NodeID{Role: wire.RoleGateway}) }
+
+// recordPromise assigns a preconfirmation of f to the node that answers the status and void reads of f's clients.
+func (c *cluster) recordPromise(f *follower, given *promise) {
+	if !f.node.isLight() {
+		f.promises = append(f.promises, given)
+		return
+	}
+	c.clients.lightPromises = append(c.clients.lightPromises, &lightPromise{promise: *given})
+	if full := c.getFullGateway(); full.incarnation != nil && full.follower != nil {
+		c.adoptLightPromises(full.follower)
+	}
+}
+
+// lightPromise is a preconfirmation that a light gateway gave.
+type lightPromise struct {
+	promise
+	// adopter is the last process of the full gateway that has applied the batch, or nil.
+	adopter *follower
+}
+
+// adoptLightPromises adds those of lightPromises whose batch f has applied to f.promises, if f is the full gateway.
+// A node that never had the batch reports the void only with its notice, which findUnreportedVoid requires.
+func (c *cluster) adoptLightPromises(f *follower) {
+	if len(c.clients.lightPromises) == 0 || f.node != c.getFullGateway() {
+		return
+	}
+	replica := f.machine.Replica()
+	c.clients.lightPromises = slices.DeleteFunc(c.clients.lightPromises, func(given *lightPromise) bool {
+		isApplied := func(batch *entryRecord) bool {
+			content := chain.FindPayment([]*chain.Entry{batch.Entry}, given.slot)
+			isBatch := func(entry *chain.Entry) bool { return entry.Hash == batch.Hash }
+			return batch.isCertified && content != nil && content.Hash == given.payment.Hash &&
+				(replica.Contains(batch.Position()) || slices.ContainsFunc(replica.View().Reverted, isBatch))
+		}
+		if given.adopter != f && slices.ContainsFunc(given.payment.batches, isApplied) {
+			given.adopter, f.promises = f, append(f.promises, new(given.promise))
+		}
+		return given.slot.Block <= replica.View().Final.Block
+	})
+}
+
 // tryHandOff repeats a call of a light gateway on the full one, and reports whether that is running. The record keeps
 // only the second call, so the checks fail if the first has had any effect.
 func (c *cluster) tryHandOff(made *call) bool {
-	replica := c.getNode(wire.NodeID{Role: wire.RoleGateway})
+	replica := c.getFullGateway()
 	if replica.incarnation == nil || replica.follower == nil {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -45,4 +46,37 @@ func TestLightGatewayGetsOnlyItsOwnPaymentsAndHandsOffRepeats(t *testing.T) {
 		require.True(t, repeated.record.IsRepeat)
 	}
 	s.endWithLoad()
+}
+
+// The survivor seals alone for longer than voidTimeout, so no notice reports the voids in time. Only light gateways
+// have given preconfirmations, and the full one answers their clients' reads.
+func TestFullGatewayReportsTheVoidsOfLightOnes(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		allowVoids(parameters)
+		parameters.hasLightGateways, parameters.irregularPercent = true, 0
+	})
+	full := s.getFullGateway()
+	s.clients.avoided = s.producers | full.toSet()
+	s.advanceToSeal(200 * millisecond)
+	survivor, lacked, start := s.strandSurvivor(s.gateways)
+	healLog := s.cut(survivor.toSet(), s.gateways, false)
+	startBrokers := s.applyToEach(s.brokers, (*node).stop)
+	s.waitUntil("the survivor goes solo", time.Second, func() bool {
+		return survivor.getProducerStatus().Role == rotation.RoleSolo
+	})
+	healLog()
+	s.advance(voidTimeout + 3*time.Second)
+
+	require.NotEmpty(t, lacked.Payments())
+	for _, content := range lacked.Payments() {
+		first := s.clients.byHash[content.Hash].calls[0]
+		require.True(t, first.node.isLight())
+		require.Equal(t, chainview.StatusPreconfirmed, first.record.Status)
+		record, _ := full.follower.machine.Replica().GetPayment(content.Hash, false)
+		require.Contains(t, record.Voided, first.record.Slot)
+	}
+	start()
+	startBrokers()
+	s.end()
 }

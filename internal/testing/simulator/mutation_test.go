@@ -23,6 +23,10 @@ type mutation struct {
 
 var trustUnprovenDisk = patch{"producer/rotation/recovery/recovery.go", "r.isDiskCurrent && r.isAnswerOverdue", "r.isAnswerOverdue"}
 
+var omitLocalVoids = patch{
+	"gateway/replica/index.go", "p.addVoids(displaced, tree.GetBlockEntries(entry), mark)", "_, _ = displaced, mark",
+}
+
 // disableAssertions is added to each mutation that another check than CheckPanic must report.
 var disableAssertions = patch{"base/invariant/invariant.go", "panic(Violation(", "_ = (Violation("}
 
@@ -167,8 +171,13 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a gateway does not report a provisional void",
-		patches: []patch{{"gateway/replica/index.go", "p.addVoids(displaced, tree.GetBlockEntries(entry), mark)", "_, _ = displaced, mark"}},
+		patches: []patch{omitLocalVoids},
 		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckVoidReport,
+	},
+	{
+		name:    "a full gateway does not report the void of a light gateway's preconfirmation",
+		patches: []patch{omitLocalVoids},
+		test:    "TestFullGatewayReportsTheVoidsOfLightOnes", check: CheckVoidReport,
 	},
 	{
 		name:    "a solo chain without a void mark wins",

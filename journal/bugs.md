@@ -330,6 +330,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | client-87 | fixed | [the only `eth_sendRawTransactionSync` for a payment got `duplicate`](bugs/client-87-displaced-call-is-a-duplicate.md) |
 | client-88 | fixed | [with the log down, a light gateway refused a payment that had overtaken its funding](bugs/client-88-light-gateway-refuses-an-overtaking-payment.md) |
 | client-89 | fixed | [two copies of the oldest payout journals could pay twice](bugs/client-89-untagged-copies-on-two-nonce-keys.md) |
+| client-90 | fixed | [every call for a delegated payment was marked as a repeat](bugs/client-90-delegated-payment-has-no-original.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](bugs/ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](bugs/ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](bugs/ops-3-deleted-directory.md) |

@@ -56,4 +56,15 @@ func (m *Machine) handleDelegated(now monotime.Time, submit *wire.Submit) {
 	}
 }
 
+// adoptDelegatedOrigin gives the first copy of p the origin of its oldest call, if a producer has delegated that.
+// The call that began the tracking may have ended, and with this node's origin no call would then be the original.
+func (p *payment) adoptDelegatedOrigin() {
+	if p.forwardedAt != 0 || p.knownOrigin != (chain.Origin{}) || len(p.waiters) == 0 {
+		return
+	}
+	if origin := p.waiters[0].DelegatedOrigin; origin != nil {
+		p.knownOrigin = *origin
+	}
+}
+
 func ignoreOutcome(chainview.PaymentRecord, error) {}

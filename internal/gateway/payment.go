@@ -249,9 +249,6 @@ func (t *tracker) addCall(p *payment, call waiter, first stage) {
 	now, submission := call.startedAt, call.Submission
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
-		if submission.DelegatedOrigin != nil {
-			p.knownOrigin = *submission.DelegatedOrigin
-		}
 		p.waiters = p.firstWaiter[:0]
 		t.trackPayment(now, p, first)
 		if p.stage < stageInChain {

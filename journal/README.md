@@ -113,6 +113,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [wallet-calls](wallet-calls.md): Load that pays as a stock wallet does.
 - [heap](heap.md): Page faults of a growing heap.
 - [cpu-affinity](cpu-affinity.md): Latency at light load, and CPU affinity.
+- [light-load](light-load.md): The tail at 3,000 payments/s on two and three cores.
 
 ## SDKs and tools
 

@@ -27,7 +27,7 @@ Model, share of the capacity, one seed:
 | 150%, one gateway each, the same | 37 to 71% | 86 to 101% |
 | Spread in batches at 2 and 4 times, pauses | 83%, 76% | 85%, 79% |
 
-Over four capacities the second row averages 93 to 98%, but has dips to 63% for up to 3 s. So its test takes the mean of 16 s; a first version over 5 s failed with 82%.
+Over four capacities the second row averages 93 to 98%, but has dips to 63% for up to 3 s. The test over seconds 5 to 10 fails with 82%. It was wrongly replaced by a mean of 16 s, and is back as an expected failure: [crash-47](bugs/crash-47-overload-misses-its-targets.md).
 
 ## Processes
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func prepareModelTest(t *testing.T) {
@@ -15,9 +17,25 @@ func prepareModelTest(t *testing.T) {
 	t.Parallel()
 }
 
+const minGoodputPercent = 90
+
+// newSurgeLoad offers factor times the capacity. The backlog fills the capacity for fullSeconds from second 1.
+func newSurgeLoad(clients modelLoad, factor int) (load modelLoad, fullSeconds int) {
+	const capacity, surgeSeconds = 10_000, 3
+	load = clients
+	load.capacity, load.gatewayCount, load.baseRate = capacity, 4, capacity/5
+	load.surgeRate, load.callRate = factor*capacity, factor*capacity
+	load.surgeStart, load.surgeEnd = time.Second, (1+surgeSeconds)*time.Second
+	// At the least goodput, the backlog has gone after busySeconds.
+	drainRate := capacity*minGoodputPercent/100 - load.baseRate
+	busySeconds := 1 + surgeSeconds*(load.surgeRate-load.baseRate)/drainRate
+	load.duration = time.Duration(1+busySeconds+3) * time.Second
+	return load, surgeSeconds * (load.surgeRate - load.baseRate) / (capacity - load.baseRate)
+}
+
 func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 	prepareModelTest(t)
-	const capacity, surgeSeconds, minGoodputPercent, maxSlowPercent = 10_000, 3, 90, 2
+	const maxSlowPercent = 2
 	for name, clients := range map[string]modelLoad{
 		"one gateway":       {batchSize: 1, zipf: 1.1},
 		"spread":            {batchSize: 1, zipf: 1.1, isSpread: true},
@@ -26,24 +44,17 @@ func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 		for _, factor := range []int{2, 4} {
 			t.Run(fmt.Sprintf("%s at %d times the capacity", name, factor), func(t *testing.T) {
 				t.Parallel()
-				load := clients
-				load.capacity, load.gatewayCount, load.baseRate = capacity, 4, capacity/5
-				load.surgeRate, load.callRate = factor*capacity, factor*capacity
-				load.surgeStart, load.surgeEnd = time.Second, (1+surgeSeconds)*time.Second
-				// At the least goodput, the backlog has gone after busySeconds.
-				drainRate := capacity*minGoodputPercent/100 - load.baseRate
-				busySeconds := 1 + surgeSeconds*(load.surgeRate-load.baseRate)/drainRate
-				load.duration = time.Duration(1+busySeconds+3) * time.Second
+				load, fullSeconds := newSurgeLoad(clients, factor)
 				seconds := runClusterModel(load)
 				t.Logf("%+v", seconds)
 
-				confirmedCount, fullSeconds := 0, surgeSeconds*(load.surgeRate-load.baseRate)/(capacity-load.baseRate)
+				confirmedCount := 0
 				for _, second := range seconds[1 : 1+fullSeconds] {
 					confirmedCount += second.confirmedCount
 				}
-				require.GreaterOrEqual(t, confirmedCount/fullSeconds, capacity*minGoodputPercent/100)
+				require.GreaterOrEqual(t, confirmedCount/fullSeconds, load.capacity*minGoodputPercent/100)
 				if !load.isSpread && factor == 2 {
-					// The onset is held. With more refusals or gateways, senders also wait for resent predecessors.
+					// This much holds today. TestKnownIssueOverloadDelaysAdmittedCalls has the target.
 					shedding := sumSeconds(seconds[3 : 1+fullSeconds])
 					require.LessOrEqual(t, 100*shedding.slowCount, maxSlowPercent*shedding.confirmedCount)
 				}
@@ -52,6 +63,27 @@ func TestOverloadKeepsItsGoodputAndEndsWithItsBacklog(t *testing.T) {
 				require.Less(t, last.worstLatency, 50*time.Millisecond)
 			})
 		}
+	}
+}
+
+func TestKnownIssueOverloadDelaysAdmittedCalls(t *testing.T) {
+	prepareModelTest(t)
+	const maxSlowPercent = 1
+	for _, factor := range []int{2, 4} {
+		t.Run(fmt.Sprintf("one gateway at %d times the capacity", factor), func(t *testing.T) {
+			t.Parallel()
+			load, fullSeconds := newSurgeLoad(modelLoad{batchSize: 1, zipf: 1.1}, factor)
+			// The calls of the surge's first second are held.
+			shedding := sumSeconds(runClusterModel(load)[2 : 1+fullSeconds])
+			require.Positive(t, shedding.confirmedCount)
+			knownbug.ExpectFailure(t, "crash-47", func() error {
+				if 100*shedding.slowCount > maxSlowPercent*shedding.confirmedCount {
+					return fmt.Errorf("%d of %d confirmed calls took over %s, expected at most %d%%",
+						shedding.slowCount, shedding.confirmedCount, maxModelCallTime, maxSlowPercent)
+				}
+				return nil
+			})
+		})
 	}
 }
 
@@ -64,20 +96,39 @@ func sumSeconds(seconds []modelSecond) (sum modelSecond) {
 	return sum
 }
 
+func newJitterLoad(loadPercent, secondCount int) modelLoad {
+	const capacity = 10_000
+	return modelLoad{
+		capacity: capacity, gatewayCount: 6, baseRate: capacity * loadPercent / 100, callRate: 3 * capacity,
+		batchSize: 1, zipf: 1.1, maxPause: 60 * time.Millisecond, maxLinkDelay: 150 * time.Millisecond,
+		duration: time.Duration(secondCount) * time.Second,
+	}
+}
+
 // Counted as a queue, this jitter cut the goodput of either load to under half of the capacity.
+// The mean hides dips, which TestKnownIssueGoodputDipsUnderJitter shows.
 func TestJitterIsNoOverload(t *testing.T) {
 	prepareModelTest(t)
-	const capacity, secondCount = 10_000, 16
-	load := modelLoad{
-		capacity: capacity, gatewayCount: 6, callRate: 3 * capacity, batchSize: 1, zipf: 1.1,
-		maxPause: 60 * time.Millisecond, maxLinkDelay: 150 * time.Millisecond, duration: secondCount * time.Second,
-	}
-	load.baseRate = capacity * 8 / 10
-	require.Zero(t, sumSeconds(runClusterModel(load)).failedCount)
+	const secondCount = 16
+	require.Zero(t, sumSeconds(runClusterModel(newJitterLoad(80, secondCount))).failedCount)
 
-	load.baseRate = capacity * 3 / 2
+	load := newJitterLoad(150, secondCount)
 	overloaded := sumSeconds(runClusterModel(load))
-	require.GreaterOrEqual(t, overloaded.confirmedCount/secondCount, capacity*9/10)
+	require.GreaterOrEqual(t, overloaded.confirmedCount/secondCount, load.capacity*minGoodputPercent/100)
+}
+
+func TestKnownIssueGoodputDipsUnderJitter(t *testing.T) {
+	prepareModelTest(t)
+	const secondCount = 5
+	load := newJitterLoad(150, 2*secondCount)
+	goodput := sumSeconds(runClusterModel(load)[secondCount:]).confirmedCount / secondCount
+	require.Positive(t, goodput)
+	knownbug.ExpectFailure(t, "crash-47", func() error {
+		if minGoodput := load.capacity * minGoodputPercent / 100; goodput < minGoodput {
+			return fmt.Errorf("seconds 5 to 10 confirmed %d payments/s, expected at least %d", goodput, minGoodput)
+		}
+		return nil
+	})
 }
 
 func TestStallDrainsWithoutARefusal(t *testing.T) {

@@ -73,19 +73,32 @@ func (c *checker) isAllowedAnswer(probe record.AccessProbe) bool {
 			return (intent == nil || !isCovered(intent.Sender)) && !isOwnLog(log, isCovered)
 		})
 	case probe.Method == "eth_getTransactionByBlockNumberAndIndex" && probe.Error == "":
-		if result.Type == gjson.Null {
-			return true // The block is empty, which its public header shows too.
-		}
-		// A transaction that the rig did not sign as an intent must be the expiry of a hold.
-		intent := c.intentsByHash[record.ParseHash(result, "hash")]
-		if intent == nil || intent.HasFunction(record.MoveFrozenFunds) {
-			isExpiry := parseAddress(result, "from") == record.HoldsAddress
-			return probe.Credential == record.AddressToken && (intent != nil || isExpiry)
-		}
-		probe.ID, probe.Method = intent.ID, "eth_getTransactionByHash"
-		return c.isAllowedPaymentAnswer(probe, isCovered, isRefused)
+		return c.isAllowedFirstTransaction(probe, isCovered)
 	}
 	return isRefused
+}
+
+// isAllowedFirstTransaction judges a successful read of the transaction at index 0 of the final block probe.Block.
+func (c *checker) isAllowedFirstTransaction(probe record.AccessProbe, isCovered func(common.Address) bool) bool {
+	blockIndex := slices.IndexFunc(c.Blocks, func(block record.Block) bool { return block.Number == probe.Block })
+	if probe.Block == 0 || blockIndex < 0 {
+		return false
+	}
+	block, result := c.Blocks[blockIndex], gjson.ParseBytes(probe.Result)
+	if result.Type == gjson.Null {
+		return block.PaymentCount == 0 // The public header shows that too.
+	}
+	hash := record.ParseHash(result, "hash")
+	if len(block.Hashes) == 0 || hash != block.Hashes[0] || !c.isListedFor(hash, isCovered) {
+		return false
+	}
+	// The address token covers no sender of an expiry or of moveFrozenFunds. Only the model knows their other parties.
+	intent := c.intentsByHash[hash]
+	if intent == nil || intent.HasFunction(record.MoveFrozenFunds) {
+		return isRedactedTransaction(result, nil, isCovered)
+	}
+	probe.ID, probe.Method = intent.ID, "eth_getTransactionByHash"
+	return c.isAllowedPaymentAnswer(probe, isCovered, false)
 }
 
 func (c *checker) isAllowedPaymentAnswer(
@@ -106,13 +119,19 @@ func (c *checker) isAllowedPaymentAnswer(
 	case probe.Method == "eth_getRawTransactionByHash":
 		return isRefused || isNull
 	case probe.Method == "eth_getTransactionByHash" && result.IsObject():
-		isOwnMemo := func(o record.Operation) bool {
-			return isCovered(o.To) && o.Memo.String() == result.Get("input").Str
-		}
-		return result.Get("redacted").Bool() && !result.Get("calls").Exists() &&
-			(result.Get("input").Str == "0x" || slices.ContainsFunc(intent.Operations, isOwnMemo))
+		return isRedactedTransaction(result, intent.Operations, isCovered)
 	}
 	return probe.Error == "" && isRedacted(result, isCovered)
+}
+
+// isRedactedTransaction reports whether transaction has no calls, and no input but the memo of a covered receiver.
+func isRedactedTransaction(
+	transaction gjson.Result, operations []record.Operation, isCovered func(common.Address) bool,
+) bool {
+	input := transaction.Get("input").Str
+	isOwnMemo := func(o record.Operation) bool { return isCovered(o.To) && o.Memo.String() == input }
+	return transaction.Get("redacted").Bool() && !transaction.Get("calls").Exists() &&
+		(input == "0x" || slices.ContainsFunc(operations, isOwnMemo))
 }
 
 func (c *checker) isListedFor(hash common.Hash, isCovered func(common.Address) bool) bool {

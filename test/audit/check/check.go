@@ -42,10 +42,11 @@ type checker struct {
 	// outcomeProbes has the statuses of each payment that is not in the chain.
 	outcomeProbes map[record.PaymentID][]record.Probe
 	// provisionalAt has the time at which a hash prefix was first seen in a provisional block.
-	provisionalAt map[uint64]int64
-	outcomeCounts [len(outcomeLabels)]int64
-	timelyCount   int64
-	freezeSentAt  map[common.Address]int64
+	provisionalAt  map[uint64]int64
+	outcomeCounts  [len(outcomeLabels)]int64
+	timelyCount    int64
+	freezeSentAt   map[common.Address]int64
+	minHoldAmounts map[holdKey]uint64
 	// hasPreconfirmationInSecond has Unix seconds as keys.
 	hasPreconfirmationInSecond map[int64]bool
 }
@@ -76,6 +77,7 @@ func Run(input Input, clockError time.Duration) (*Report, error) {
 	if input.Plan.IntentRate > 0 {
 		c.replayLedger()
 		c.indexFreezes()
+		c.indexHolds()
 		c.checkIntentAnswers()
 		c.checkAccess()
 	}

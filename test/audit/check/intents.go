@@ -47,6 +47,24 @@ func (c *checker) indexFreezes() {
 	}
 }
 
+type holdKey struct {
+	payer common.Address
+	id    uint64
+}
+
+// indexHolds notes the least amount that each payer signed for each hold ID.
+func (c *checker) indexHolds() {
+	c.minHoldAmounts = map[holdKey]uint64{}
+	for _, intent := range c.Intents {
+		for _, o := range intent.Operations {
+			key := holdKey{intent.Sender, o.Key}
+			if amount, isSigned := c.minHoldAmounts[key]; o.Function == record.Authorize && (!isSigned || o.Amount < amount) {
+				c.minHoldAmounts[key] = o.Amount
+			}
+		}
+	}
+}
+
 // isPossibleReason reports whether some state of the ledger gives reason. A node judges a pending state, perhaps of
 // a chain that is abandoned later, which the record lacks.
 func (c *checker) isPossibleReason(intent *record.Intent, reason string, at int64) bool {
@@ -77,9 +95,23 @@ func (c *checker) isPossibleReason(intent *record.Intent, reason string, at int6
 		return intent.Sender != c.Plan.Genesis.Authority &&
 			intent.HasFunction(record.Freeze, record.Mint, record.Release)
 	case "invalid call":
-		return intent.HasFunction(record.MoveFrozenFunds, record.Authorize, record.Capture)
+		return slices.ContainsFunc(intent.Operations, func(o record.Operation) bool { return c.canBeInvalid(o, at) })
 	case "rejected with another hash":
 		return c.intents[intent.ID.GetSibling()] != nil
+	}
+	return false
+}
+
+// canBeInvalid reports whether docs/payment-types.md gives a reason to refuse the arguments of o at that time.
+func (c *checker) canBeInvalid(o record.Operation, at int64) bool {
+	switch o.Function {
+	case record.Authorize:
+		return int64(o.ExpiresAt) <= time.Unix(0, at).Add(timestampError).Unix()
+	case record.Capture:
+		minAmount, isSigned := c.minHoldAmounts[holdKey{o.From, o.Key}]
+		return isSigned && o.Amount > minAmount
+	case record.MoveFrozenFunds:
+		return true // The account may not be frozen in the node's pending state.
 	}
 	return false
 }

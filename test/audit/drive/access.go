@@ -165,8 +165,9 @@ func (a *accessProber) sampleIntent(intent *record.Intent) {
 		}
 		method, parameters := drawAccountRead(intent.Sender)
 		a.sendProbe(record.AccessProbe{Address: intent.Sender}, method, parameters)
-		method, parameters = drawBlockRead(max(1, a.shard.firstReader.height.Load()))
-		a.sendProbe(record.AccessProbe{}, method, parameters)
+		block := max(1, a.shard.firstReader.height.Load())
+		method, parameters = drawBlockRead(block)
+		a.sendProbe(record.AccessProbe{Block: block}, method, parameters)
 	})
 }
 

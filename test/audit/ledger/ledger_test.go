@@ -62,6 +62,19 @@ func TestHoldExpiresOnlyFromItsTime(t *testing.T) {
 	require.ErrorContains(t, err, "the hold expires at")
 }
 
+func TestFreezeThatChangesNothingHasNoEvent(t *testing.T) {
+	model := newLedger(t)
+	for index, step := range []struct {
+		function record.Function
+		expected []common.Address
+	}{{record.Freeze, nil}, {record.Unfreeze, []common.Address{frozen}}, {record.Unfreeze, nil}} {
+		operation := record.Operation{Function: step.function, From: frozen}
+		effects, err := model.ApplyIntent(newIntent(record.PaymentID(6+2*index), authority, operation))
+		require.NoError(t, err)
+		require.Equal(t, step.expected, effects.EventAddresses, "step %d", index)
+	}
+}
+
 func TestEachBrokenRuleIsReported(t *testing.T) {
 	type operation = record.Operation
 	for expected, intent := range map[string]*record.Intent{

@@ -26,10 +26,11 @@ const (
 	AnotherChainToken Credential = "token of another chain"
 )
 
-// AccessProbe is a read without an operator token. It concerns Address, or the payment ID, or else a block.
+// AccessProbe is a read without an operator token. It concerns Address, or the payment ID, or else Block.
 type AccessProbe struct {
 	Probe
 	Credential Credential
 	Address    common.Address `json:",omitzero"`
+	Block      uint32         `json:",omitempty"`
 	HTTPStatus int
 }

@@ -58,7 +58,8 @@ func (c *checker) indexHolds() {
 	for _, intent := range c.Intents {
 		for _, o := range intent.Operations {
 			key := holdKey{intent.Sender, o.Key}
-			if amount, isSigned := c.minHoldAmounts[key]; o.Function == record.Authorize && (!isSigned || o.Amount < amount) {
+			amount, isSigned := c.minHoldAmounts[key]
+			if o.Function == record.Authorize && (!isSigned || o.Amount < amount) {
 				c.minHoldAmounts[key] = o.Amount
 			}
 		}

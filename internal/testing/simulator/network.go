@@ -50,6 +50,8 @@ type network struct {
 	faults []*linkFault
 	// rewriteMessage, unless it is nil, returns what a node of another release would send in place of message.
 	rewriteMessage func(sender *node, message wire.Message) wire.Message
+	// observeMessage, unless it is nil, is called for each message that a node sends.
+	observeMessage func(sender *node, to wire.Address, message wire.Message)
 	// lastArrival is indexed by sender, receiver and lane.
 	lastArrival [maxNodeCount][maxNodeCount][wire.LaneClient + 1]time.Duration
 	// latestArrival is the greatest value in lastArrival.
@@ -60,6 +62,9 @@ type network struct {
 func (c *cluster) send(sender *node, isFromFollower bool, to wire.Address, message wire.Message) {
 	if c.network.rewriteMessage != nil {
 		message = c.network.rewriteMessage(sender, message)
+	}
+	if c.network.observeMessage != nil {
+		c.network.observeMessage(sender, to, message)
 	}
 	receiver := c.getNode(to.Node)
 	if c.now >= c.tracer.MessagesFrom && c.now < c.tracer.MessagesUntil {

@@ -41,7 +41,7 @@ func (s scenario) measureEgress(leader *node, duration time.Duration) egressRati
 	}
 	s.network.observeMessage = nil
 	if entryBytes < 10*memoBytes {
-		s.t.Fatalf("%s sent %.0f bytes of new entries in %s, expected at least %d", leader, entryBytes, duration, 10*memoBytes)
+		s.t.Fatalf("%.0f bytes of new entries in %s, expected at least %d", entryBytes, duration, 10*memoBytes)
 	}
 	return egressRatios{
 		peer:   laneBytes[wire.LanePeer] / entryBytes,
@@ -81,7 +81,7 @@ func TestKnownIssueQueueingDelayMultipliesLeaderEgress(t *testing.T) {
 				if delayed.getTotal() <= maxGrowthFactor*baseline.getTotal() {
 					return nil
 				}
-				return fmt.Errorf("with a delay of %s the leader sent %s bytes per entry byte, expected at most %.1f times %s",
+				return fmt.Errorf("delay %s: %s bytes sent per entry byte, expected at most %.1f times %s",
 					testCase.delay, delayed, maxGrowthFactor, baseline)
 			})
 		})

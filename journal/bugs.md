@@ -243,6 +243,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | api-36 | fixed | [a phone that resumed briefly never got a checkpoint](bugs/api-36-resumed-phone-gets-no-checkpoint.md) |
 | api-37 | fixed | [a full port closed the connection of a delayed poll](bugs/api-37-waiting-poll-loses-its-connection.md) |
 | api-38 | fixed | ["insufficient funds" for a payment that passed its shed funding](bugs/api-38-shed-funding-payment.md) |
+| api-39 | fixed | [a page of old payments outlasted every attempt of the SDK](bugs/api-39-listing-outlasts-the-timeout.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](bugs/client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](bugs/client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](bugs/client-3-till-skips-sale.md) |

@@ -48,8 +48,8 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 			// The range is one block, so that a cursor in it also says where the range starts.
 			query.start.Block = max(query.start.Block, query.end.Block-1)
 		}
-		err = page.readNewestFirst(newRequest(call))
-	} else if err = page.readOldestFirst(newRequest(call)); err == nil && !page.hasMore {
+		err = page.readPayments(newRequest(call))
+	} else if err = page.readPayments(newRequest(call)); err == nil && !page.hasMore {
 		err = barrierError
 	}
 	if err != nil {

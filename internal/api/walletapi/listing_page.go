@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -16,6 +17,12 @@ const (
 	maxPageBytes = 4 << 20
 	// maxRoundPaymentCount bounds the payments that a listing holds before it encodes them. It is one request to a producer.
 	maxRoundPaymentCount = 128
+	// firstRoundPaymentCount is small, because each payment may cost the download of a block from the object storage.
+	firstRoundPaymentCount = 2
+	// maxRoundGrowth bounds the factor between the sizes of two rounds, because the earlier one may have hit a cache.
+	maxRoundGrowth = 8
+	// pageTimeout is the time after a call's arrival at which a page that has a payment ends. The SDK waits for 4 s.
+	pageTimeout = 2 * time.Second
 )
 
 // listingPage is the result of zanzibar_listPayments under construction.
@@ -26,6 +33,58 @@ type listingPage struct {
 	paymentCount int
 	last         *chainview.PaymentRecord
 	hasMore      bool
+	// request has no deadline, so that every page makes progress. It serves until the page has a payment.
+	request *chainview.Request
+	// timedRequest ends at deadline.
+	timedRequest *chainview.Request
+	deadline     time.Time
+	roundSize    int
+	roundStart   time.Time
+}
+
+// readPayments fills the page. Once it has a payment, those that are late or out of reach count as more, as do
+// pruned ones in descending order. They are an error on the page that would start with them.
+func (p *listingPage) readPayments(request *chainview.Request) error {
+	p.deadline = request.ArrivalTime.Add(pageTimeout)
+	ctx, cancel := context.WithDeadline(request.Context, p.deadline)
+	defer cancel()
+	p.request, p.timedRequest = request, new(*request)
+	p.timedRequest.Context = ctx
+	readRounds := p.readRoundsForward
+	if p.query.isDescending {
+		readRounds = p.readRoundsBackward
+	}
+	err := readRounds()
+	isPartial := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, chainview.ErrUnavailable) ||
+		p.query.isDescending && errors.Is(err, chainview.ErrPruned)
+	if isPartial && p.paymentCount > 0 {
+		p.hasMore = true
+		return nil
+	}
+	return err
+}
+
+func (p *listingPage) getRequest() *chainview.Request {
+	if p.paymentCount == 0 {
+		return p.request
+	}
+	return p.timedRequest
+}
+
+// startRound returns the number of payments to read next, up to maxCount. At the speed of the previous round they
+// take half of the remaining time, because a round that the deadline interrupts adds nothing to the page.
+func (p *listingPage) startRound(maxCount int) int {
+	now, size := time.Now(), firstRoundPaymentCount
+	if p.roundSize > 0 {
+		timePerPayment := max(1, now.Sub(p.roundStart)/time.Duration(p.roundSize))
+		size = max(1, min(int(p.deadline.Sub(now)/2/timePerPayment), maxRoundGrowth*p.roundSize))
+	}
+	if p.paymentCount > 0 {
+		bytesPerPayment := len(p.buffer) / p.paymentCount
+		size = min(size, 1+max(0, maxPageBytes-len(p.buffer))/bytesPerPayment)
+	}
+	p.roundSize, p.roundStart = min(size, maxCount, maxRoundPaymentCount), now
+	return p.roundSize
 }
 
 // addPayments sets hasMore if one of records does not fit.
@@ -44,10 +103,13 @@ func (p *listingPage) addPayments(records []chainview.PaymentRecord) error {
 	return nil
 }
 
-func (p *listingPage) readOldestFirst(ctx context.Context) error {
+func (p *listingPage) readRoundsForward() error {
 	for start := p.query.start; ; start = (chain.Slot{Block: p.last.Slot.Block, Index: p.last.Slot.Index + 1}) {
-		limit := min(p.query.pageSize+1-p.paymentCount, maxRoundPaymentCount)
-		records, err := p.api.listRange(ctx, p.query, start, p.query.end, limit)
+		if err := p.getRequest().Err(); err != nil {
+			return err
+		}
+		limit := p.startRound(p.query.pageSize + 1 - p.paymentCount)
+		records, err := p.api.listRange(p.getRequest(), p.query, start, p.query.end, limit)
 		if err != nil {
 			return err
 		}
@@ -57,22 +119,14 @@ func (p *listingPage) readOldestFirst(ctx context.Context) error {
 	}
 }
 
-// readNewestFirst counts payments that are pruned or out of reach as more. They are an error on the page that would
-// start with them. While a producer is down, pruned payments give ErrUnavailable.
-func (p *listingPage) readNewestFirst(ctx context.Context) error {
-	err := p.readRoundsBackward(ctx)
-	if (errors.Is(err, chainview.ErrPruned) || errors.Is(err, chainview.ErrUnavailable)) && p.paymentCount > 0 {
-		p.hasMore = true
-		return nil
-	}
-	return err
-}
-
 // readRoundsBackward finds where each round starts and reads it forward, so both orders share the checks that no payment is missing.
-func (p *listingPage) readRoundsBackward(ctx context.Context) error {
+func (p *listingPage) readRoundsBackward() error {
 	for end := p.query.end; ; {
-		limit := min(p.query.pageSize-p.paymentCount, maxRoundPaymentCount)
-		found, err := p.api.backend.FindPageStart(ctx, p.query.address, end, limit)
+		if err := p.getRequest().Err(); err != nil {
+			return err
+		}
+		limit := p.startRound(p.query.pageSize - p.paymentCount)
+		found, err := p.api.backend.FindPageStart(p.getRequest(), p.query.address, end, limit)
 		if err != nil {
 			return err
 		}
@@ -80,7 +134,7 @@ func (p *listingPage) readRoundsBackward(ctx context.Context) error {
 		if *found == end {
 			start = p.query.start
 		}
-		records, err := p.api.listRange(ctx, p.query, start, end, limit+1)
+		records, err := p.api.listRange(p.getRequest(), p.query, start, end, limit+1)
 		if err != nil {
 			return err
 		}
@@ -92,7 +146,7 @@ func (p *listingPage) readRoundsBackward(ctx context.Context) error {
 			return err
 		}
 		if end = start; len(records) < limit || p.paymentCount == p.query.pageSize {
-			older, err := p.api.listRange(ctx, p.query, p.query.start, start, 1)
+			older, err := p.api.listRange(p.getRequest(), p.query, p.query.start, start, 1)
 			p.hasMore = len(older) > 0
 			return err
 		}

@@ -114,6 +114,10 @@ func (s *Store) GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark
 // ListPayments implements Reader.
 func (s *Store) ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]archiveapi.PaymentLocation, error) {
 	return archiveapi.CollectPages(from, limit, func(from chain.Slot, limit int) (*archiveapi.PaymentPage, error) {
+		// The local lookups take no context, and each page may wait for the object storage.
+		if err := ctx.Err(); err != nil {
+			return nil, archiveapi.MarkUnavailable(err)
+		}
 		return answerQuery(ctx, s, through,
 			func(local archiveapi.Lookups) (*archiveapi.PaymentPage, error) {
 				return local.ReadPaymentPage(address, from, through, limit)

@@ -31,7 +31,7 @@ One bench process carries the whole run. It takes 28 to 30 GB, and 8 to 9 minute
 
 The first guess for the second run was the merges of index files, which cost SeaweedFS 2.3 cores for 20 s. They explain a smaller episode at 150 s. The lasting load had another cause, which the next run showed.
 
-### A bound for the reads of expired blocks, which was removed again
+### A bound for the reads of expired blocks, which was removed and restored
 
 Every class of a producer's history requests has a bound on its CPU time, except those from the storage, "because they mostly wait". They do not when blocks are large.
 a15df2f8 gave them 128 MiB/s, and refused a read that would wait over 250 ms.
@@ -46,7 +46,7 @@ On the idle chain of the next section, one producer got 200 reads a second of pa
 | With it | 0.65, 0.62, 0.61 | 1,024, 1,055, 1,025 | 65, 65, 65 |
 
 The collapsed run was not repeated with it. It was reverted, because `zanzibar_listPayments` fills its page however long that takes. By calculation, the default page of 100 payments in blocks of 7 MB then needs 5.5 s.
-The SDK gives up an attempt after 4 s, and the cache holds too few blocks for the next to get further. **So these reads still have no bound on their CPU time.**
+The SDK gives up an attempt after 4 s, and the cache holds too few blocks for the next to get further. It was restored once [a page ended early](bugs/api-39-listing-outlasts-the-timeout.md): [crash-48](bugs/crash-48-unbounded-reads-of-expired-blocks.md).
 
 ## The run
 
@@ -144,7 +144,7 @@ The storage takes 144 bytes per payment for the blocks, and 65 for each producer
 
 ## What remains
 
-- A page of a listing should end after about a second, with `hasMore`. Without that, a large page of old payments can outlast every attempt, with or without the bound. Then restore a15df2f8.
+- Repeat the run at 200 old reads a second, and the listings with pages of 1,000, with both of those fixes.
 - Repeat the run with the storage on a machine of its own, and with idle neighbors.
 - A filter for each index file in the storage would answer most unknown hashes without a request. It needs a new format, and 1 to 2 bytes of memory or disk per payment.
   Delaying the search until a payment in flight has arrived would help only this workload, because a wallet polls after its payment was accepted.

@@ -31,6 +31,7 @@ const (
 type coldCache struct {
 	inFlight singleflight.Group
 	reads    *semaphore.Weighted
+	pacer    blockReadPacer
 	// failedAt is the time of the last read that found the storage unreachable, or nil.
 	failedAt atomic.Pointer[time.Time]
 	mu       struct {

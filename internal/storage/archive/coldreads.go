@@ -14,9 +14,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
-// maxColdBlocksPerAnswer bounds the blocks that one page, or one request for signatures, reads.
-const maxColdBlocksPerAnswer = 16
-
 // coldReader implements archiveapi.Lookups for all blocks: those on the local disk, and those in the storage. It is
 // asked after the local lookup has answered "pruned", and may wait for the storage.
 type coldReader struct{ cold *coldHistory }
@@ -40,6 +37,10 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 		return nil, fmt.Errorf("block %d: %w", number, history.ErrMissing)
 	}
 	return readBounded(c.cache, strconv.FormatUint(number, 10), func() (*history.SingleBlock, error) {
+		recordSize, err := c.cache.pacer.waitForTurn(c.ctx)
+		if err != nil {
+			return nil, err
+		}
 		isAwaited := !c.getIndexableCoverage().Merge(c.absent.get()).Covers(number, number)
 		wasChecked := c.checked.get().Covers(number, number)
 		block, err := c.storage.ReadBlock(c.ctx, number, c.verifier)
@@ -53,6 +54,7 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 		case err != nil:
 			return nil, err
 		}
+		recordSize(len(block.Contents))
 		if err := c.checkIndexedBlock(c.ctx, block, c.coldIndex.Load()); err != nil {
 			return nil, err
 		}
@@ -123,7 +125,8 @@ func (r coldReader) FindLocalCertificates(slot chain.Slot, hash common.Hash) (*c
 }
 
 func (r coldReader) ReadFinalityCertificates(blocks history.Range) (held []chain.FinalityCertificate, _ error) {
-	for number := blocks.First; number <= min(blocks.Last, blocks.First+maxColdBlocksPerAnswer-1); number++ {
+	last := min(blocks.Last, blocks.First+uint64(r.cold.cache.pacer.countBlocksPerAnswer())-1)
+	for number := blocks.First; number <= last; number++ {
 		seal, err := r.ReadSeal(number)
 		var proofs history.BlockProofs
 		if err == nil {

@@ -180,8 +180,9 @@ func (r coldReader) ReadPaymentPage(
 		return nil, err
 	}
 	groups := groupByBlock(answer.slots)
-	page := &archiveapi.PaymentPage{IsLast: len(answer.slots) < limit && len(groups) <= maxColdBlocksPerAnswer}
-	groups = groups[:min(len(groups), maxColdBlocksPerAnswer)]
+	maxBlockCount := r.cold.cache.pacer.countBlocksPerAnswer()
+	page := &archiveapi.PaymentPage{IsLast: len(answer.slots) < limit && len(groups) <= maxBlockCount}
+	groups = groups[:min(len(groups), maxBlockCount)]
 	if !page.IsLast {
 		through = groups[len(groups)-1][0].Block
 	}

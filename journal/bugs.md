@@ -146,6 +146,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | crash-46 | fixed | [a light gateway sent a rejected payment again for ever](bugs/crash-46-light-gateway-resends-a-rejected-payment.md) |
 | crash-47 | **open** | [an overload lowers the goodput and delays admitted calls](bugs/crash-47-overload-misses-its-targets.md) |
 | crash-48 | fixed | [reads of expired blocks had no bound on their CPU time](bugs/crash-48-unbounded-reads-of-expired-blocks.md) |
+| crash-49 | **open** | [each unknown hash costs requests to the object storage](bugs/crash-49-unknown-hashes-load-the-storage.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](bugs/promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](bugs/promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](bugs/promise-3-null-transaction.md) |

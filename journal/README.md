@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [speed](speed.md): The first optimizations.
 - [where-the-time-goes](where-the-time-goes.md): The phases of a payment at full size.
+- [national-scale](national-scale.md): Two minutes, lost power, a lost site and an upgrade with 100 million wallets.
 - [separate-machines](separate-machines.md): Throughput on separate machines.
 - [episodes-at-the-peak](episodes-at-the-peak.md): Why a minute at 300,000 payments/s misses 100 ms.
 - [gateway-changes-tested](gateway-changes-tested.md): An independent test of the cheaper gateways.

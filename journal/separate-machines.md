@@ -142,3 +142,29 @@ against 132, 200 and 205 before it. The second had 23,457 misses at the end of i
 - Parking without allocating an error, and formatting refusals lazily.
 - Moving Merkle accumulation and `GetChanges` off the leader's loop.
 - A fetch with a window instead of one result per round trip.
+
+## The summary that the manual of 872b478 had
+
+### Faults at peak
+
+The worst of three runs at 60,000 payments/s and of two at 150,000/s, in one shard's per-second figures. Blocks stayed within 1.31 s of each other, and no check of a promise failed.
+
+| Fault | 60,000/s | 150,000/s | Goal |
+| --- | --- | --- | --- |
+| The leader stops silently: p99 of that second, and of the next | 402 ms, 66 ms; no miss | Misses in one run; else 507 ms, 57 ms | 250 ms, 100 ms |
+| 32 busy loops on one producer: p99 from 2 s on | 135 ms; no miss | 243 ms in three runs, against 205 before the fault; no miss | 100 ms |
+| One producer's disk flaps to 20 operations a second: p99 from 2 s on | 155 ms in two runs; no miss | Not measured alone | 100 ms |
+| A producer returns after 60 s: time until it votes | 12.5 s | 16 s, in one run | 8 s |
+| Two producers return after 20 s: time until finality | 12.7 s | 16 s | 8 s |
+| All nodes start: time until the gateways are ready, one run each | 1.9 s | 3.4 s | 10 s |
+
+### Surges
+
+| Case | Result | Goal |
+| --- | --- | --- |
+| 3 s at 500,000/s over a base of 125,000/s, four runs: confirmed while overloaded | 220,000 to 317,000/s | 225,000/s |
+| The same: p99 of admitted payments, and of refusals | 1.7 to 2.3 s, and 0.3 to 1.4 s | 250 ms, 50 ms |
+| The same: normal latency after the clients' backlog has gone | 0.2 to 4.0 s | 2 s |
+| The workload of `flash-sale` at 60,000/s, worst of three: p99 of payments, polls and old lookups | 58, 49 and 66 ms; none refused | 100 ms; none refused |
+| The same at 150,000/s | 76, 61 and 91 ms in one run. In two, generators stalled: up to 1.2 s, and 16 failed lookups. | The same |
+| The same: p99 of the events of the receiver of 70% of the payments | 0.6 s at 60,000/s, and 5.9 s at 150,000/s; no subscriber dropped | 100 ms; none dropped |

@@ -51,4 +51,42 @@ The first runs reported these, and each was traced to the rig before its check c
 | 8 | Three corruptions went unreported. | Two edited the expiry of a hold in place of a payment. One also moved the final receipt of a repeat, and so the seal. |
 | 9 | An address token got null for a block's first transaction, and no refusal. | Block 218 was empty. |
 
-No second model has read these corrections.
+A second model found three of these corrections too lenient, and a third tightened them in ae80b539, each with a unit test:
+
+- Mistake 9: null passed for any block. The probe now records the block, which must be empty.
+- Mistake 4: an address token could read any expiry or `moveFrozenFunds`. It must now be listed for a covered address, and be redacted.
+- Mistake 3: `invalid call` passed for every hold and capture. It now needs an `expiresAt` that may have passed, or an amount above the hold's.
+
+No document said that a freeze that changes nothing has no event (mistake 2), or gave those two bounds. `payment-types.md` now does.
+
+## The audit after the last fix
+
+Commit 411fce53, `run-matrix 32493`: six devnets at once for 420 s, on four cores each. The simulator ran on the same cores at idle priority, and the host took about 10% of their time (steal).
+**The matrix failed: four devnets had late heartbeats.** Every other check that had a case held, and all 318 corruptions were reported. No answer was wrong, nothing was lost, and nothing was paid twice.
+
+| Devnet | Faults | Final payments; rejected | Worst seal gap, s | Slowest void, s | Slowest outcome, s | Heartbeats later than 500 ms, in ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `three-plain` | 113 | 1,029,942; 11 | 1.251 | 0.859 | 9.9 | None |
+| `five-plain` | 112 | 581,553; 2 | 1.076 | 0.936 | 9.9 | **721** |
+| `three-types` | 113 | 265,700; 188 | 1.101 | 1.002 | 12.2 | **603** |
+| `five-types` | 113 | 265,524; 260 | 1.055 | 0.836 | 17.3 | **559, 521** |
+| `three-private-storage` | 118 | 227,733; 75 | 1.099 | 1.082 | 22.4 | None |
+| `five-private-storage` | 117 | 161,650; 99 | 1.066 | 0.950 | 27.7 | **540, 600** |
+
+The slowest upload took 8.2 s. One rejection of `three-private-storage` is undecided, because no poll was answered in time.
+
+**The late heartbeats.** Five came within 2 s of a burst of large payments, and one while three brokers restarted. Around each, that gateway logged event loop steps of 50 to 413 ms, and lost its freshness.
+The feed's timer does not wait for that loop, so the hypothesis was that the whole process lacked CPU time. To test it, the three devnets with five producers ran with the same seed on eight cores each. That does not replace the result above.
+
+| Cores for each devnet | Steal | Gateways' steps over 200 ms | Late heartbeats | Other violations |
+| --- | --- | --- | --- | --- |
+| 4 | 10 to 11% | 230 | 5 | None |
+| 8 | 3 to 4% | 3 | 0 | **3 of `reads`** |
+
+That supports the hypothesis, but it is one run, and the time in the run queue was not measured. The period of 300 ms leaves a starved gateway a margin of only 200 ms. The check is unchanged.
+
+**The three reads** were receipts from the two light gateways of `five-private-storage`, at 102.3 s. Four of five producers were killed just then, so the payments were not final within 2 s, and the answer was -32002 in place of null.
+`access.md` documents that answer while a recent block exceeds viem's 10 MiB, and block 101 had the large payments, about 55 MB by the node's estimate. It is safe, since it says that the payment may execute. Two things are open:
+
+- On a WebSocket the limit is 100 MiB. A forwarded call has no connection (`IsOnWebSocket`), so through a light gateway the limit of HTTP applies. That is from reading the code, and has no test.
+- `reads` allows only -32005, so it reports this documented answer. The check is unchanged.

@@ -207,6 +207,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-58 | fixed | [a claim of a dead leader delayed the takeover of five producers](bugs/promise-58-relay-of-a-dead-leader.md) |
 | promise-59 | open | [slow survivors prolong the loss of two producers beyond 500 ms](bugs/promise-59-slow-survivors-prolong-a-takeover.md) |
 | promise-60 | **open** | [late acks multiply the leader's outgoing traffic](bugs/promise-60-late-acks-multiply-leader-egress.md) |
+| promise-61 | **open** | [heartbeats of a gateway that lacks CPU time are late](bugs/promise-61-late-heartbeats.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](bugs/api-3-fee-while-loading.md) |

@@ -43,3 +43,12 @@ the system time rose to 10 cores, and the p99 to 761 ms. Four other runs were lo
 [The heap's page](heap.md#a-step-to-300000-paymentss-on-unused-memory) has smaller heaps, which did not help, and a mapping that is large enough.
 
 [Disk stalls](disk-stalls.md) has what was done about the snapshots, the merges and the discards.
+
+## The figures of the manual
+
+The manual's table for one machine is of 411fce53, but its row for 300,000/s with Zipf senders is of 06b4d030, and its faults are of 48c30616. Each group of runs had a new machine, whose vector extensions were not recorded; earlier ones had only AVX2.
+The runs at 300,000/s alternated with 872b478 at 150,000/s for 20 s, whose p99 was a miss, 103 and 65 ms, with 378, 0 and 0 core-seconds of steal time. Those at 250,000/s alternated with the uniform ones.
+
+No rate near the peak met 100 ms in all three runs. bcd831a3 had met it at 250,000/s (39, 65 and 51 ms), on another machine, and the two were not alternated. [Paced deletions](disk-stalls.md) took a quiet run at 300,000/s from 78 to 49 ms.
+
+The brief's three failures also ran side by side on 10 to 12 Xeon cores each, at 48c30616 and full size. All met every target, with a worst gap of 1.008 s.

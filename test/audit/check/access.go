@@ -95,7 +95,8 @@ func (c *checker) isAllowedFirstTransaction(probe record.AccessProbe, isCovered 
 	// The address token covers no sender of an expiry or of moveFrozenFunds. Only the model knows their other parties.
 	intent := c.intentsByHash[hash]
 	if intent == nil || intent.HasFunction(record.MoveFrozenFunds) {
-		return isRedactedTransaction(result, nil, isCovered)
+		isExpiry := parseAddress(result, "from") == record.HoldsAddress
+		return (intent != nil || isExpiry) && isRedactedTransaction(result, nil, isCovered)
 	}
 	probe.ID, probe.Method = intent.ID, "eth_getTransactionByHash"
 	return c.isAllowedPaymentAnswer(probe, isCovered, false)

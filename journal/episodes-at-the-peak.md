@@ -51,4 +51,4 @@ The runs at 300,000/s alternated with 872b478 at 150,000/s for 20 s, whose p99 w
 
 No rate near the peak met 100 ms in all three runs. bcd831a3 had met it at 250,000/s (39, 65 and 51 ms), on another machine, and the two were not alternated. [Paced deletions](disk-stalls.md) took a quiet run at 300,000/s from 78 to 49 ms.
 
-The brief's three failures also ran side by side on 10 to 12 Xeon cores each, at 48c30616 and full size. All met every target, with a worst gap of 1.008 s.
+The brief's three failures also ran side by side on 10 to 12 Xeon cores each, at 48c30616 and full size. All met every target, with a worst gap of 1.008 s. The small payments of `poison-record` had a p99 of 60 ms.

@@ -56,6 +56,8 @@ The generators watched only light gateways, so their block gaps include a gatewa
 Both runs at 500,000/s went wrong right after the same producer began its turn. Its counters were not sampled then, so the link is inferred for them.
 A leader sends each entry three times, so 1,000,000/s would need over 650 MB/s without any resend. That rate was not tried.
 
+In the run of 15 s, the busiest process of each role used these cores and GiB: producer 2.3 and 9.2, broker 0.5 and 0.7, gateway with a ledger 1.7 and 9.3, light gateway 1.8 and 0.8, verifier 2.3 and 0.1.
+
 **The incomplete check.** In the collapse, the generators' copies of the chain fell over 40 blocks behind, and the retention pruned what they lacked. The checker reported 5 million payments of each as not final, because it had only 29 blocks. That run proves nothing about them, either way.
 The later runs had a retention of 400 blocks. It costs no disk here, since a producer keeps all blocks since its older snapshot.
 

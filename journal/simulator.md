@@ -207,3 +207,9 @@ The third audit's seeds, from 53,000,001 at 378ef53, found this:
 | 53724791 | **Wrong answer:** `unknown` for a payment that a solo producer had accepted and still held | Each heartbeat of a new leader requests a probe, and those counted as periodic. Seven went out within one round trip, so the gateway took that producer for out of reach and did not ask it. | At most one probe counts per 25 ms. `TestBurstOfRequestedProbesPutsNoProducerOutOfReach` |
 
 Seed 31000268 also answered `unknown` beside a new leader, so it may have had this cause.
+
+## 202,890 fresh seeds during the last changes
+
+They ran at idle priority on each new commit from bcd831a3 to 35849975: 149,622 with three producers and 53,268 with five, most of them plain, with payment types or with light gateways. The worst gap between seals was 1.41 s.
+Three failed, all with light gateways and payment types: [crash-46](bugs/crash-46-light-gateway-resends-a-rejected-payment.md), [test-17](bugs/test-17-voids-read-from-a-light-gateway.md) and [client-90](bugs/client-90-delegated-payment-has-no-original.md).
+About 100,000 ran after the last of those fixes, without a violation. Five producers have so had only a quarter of their 200,000.

@@ -387,6 +387,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | ops-47 | fixed | [a gateway that stayed behind never opened its port](bugs/ops-47-gateway-behind-never-opens-its-port.md) |
 | ops-48 | fixed | [a full stop installed a program without the chain's protocol version](bugs/ops-48-full-stop-skips-the-version-check.md) |
 | ops-49 | fixed | [the status page looked up payments and addresses on light gateways](bugs/ops-49-lookups-on-light-gateways.md) |
+| ops-50 | **open** | [a rolling upgrade paused preconfirmations for over 300 ms](bugs/ops-50-upgrade-pause-on-a-busy-machine.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](bugs/test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](bugs/test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](bugs/test-3-checks-of-promises-3-and-4.md) |

@@ -40,6 +40,8 @@ type manifest struct {
 	Streams map[string][]streamEvent
 	// PrunedPayments has the positions that the release gave to payments whose blocks it has deleted since.
 	PrunedPayments map[common.Hash]client.Position
+	// MemoPayments are in no checkpoint, because a release may have answered with a wrong memo.
+	MemoPayments []memoPayment
 }
 
 // checkpoint holds answers that stay true until the next payment.

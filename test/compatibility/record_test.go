@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -22,7 +23,8 @@ import (
 
 var recordedRelease = flag.String("record", "", "write testdata/`VERSION`.tar.gz with the program that ZANZIBAR_TEST_EXECUTABLE names")
 
-// TestRecordFixture stores a chain with payments, void marks, key changes, a restored producer, a clean stop and a crash.
+// TestRecordFixture stores a chain with payments of each type, void marks, key changes, a restored producer, a clean
+// stop and a crash.
 func TestRecordFixture(t *testing.T) {
 	if *recordedRelease == "" {
 		t.Skip("-record is not set")
@@ -31,6 +33,9 @@ func TestRecordFixture(t *testing.T) {
 	connection := newClient(t, cluster.ListRPCURLs("gateway")...)
 	stopStreams := recordStreams(t, connection)
 	hashes := payMerchant(t, connection, 8)
+	asset, assetHashes := createAsset(t, connection)
+	hashes = slices.Concat(hashes, assetHashes, sendPaymentTypes(t, connection, asset))
+	memoPayments := sendMemoPayments(t, cluster, connection, asset)
 
 	cluster.Fault("stop", "producer-1,producer-2")
 	waitForHeights(t, connection, func(current heights) bool { return current.SealedHeight > current.FinalHeight+1 })
@@ -39,7 +44,8 @@ func TestRecordFixture(t *testing.T) {
 	replaceKeys(t, cluster, "producer-2", "broker-3")
 	waitForChanges(t, connection)
 	hashes = append(hashes, payMerchant(t, connection, 4)...)
-	recorded := manifest{AtBackup: recordCheckpoint(t, cluster, connection, hashes)}
+	recorded := manifest{AtBackup: recordCheckpoint(t, cluster, connection, hashes), MemoPayments: memoPayments}
+	recordMemoProofs(t, cluster, connection, memoPayments)
 	backupPath := filepath.Join(cluster.Directory, backupName)
 	runCommand(t, cluster, "backup", "--config", cluster.GetNode("producer-0").ConfigFile, backupPath)
 

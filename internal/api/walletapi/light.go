@@ -2,6 +2,9 @@ package walletapi
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -80,6 +83,10 @@ func (f preconfirmationFilter) mustWithhold(proof []byte) bool {
 func (s *sendCall) finishOnReplica(fallback error) {
 	call, hash := s.call, s.submission.Payment.Hash
 	call.RepeatOnReplica(func(outcome jsonrpc.ReplicaOutcome) {
+		if outcome.MayBeTaken && isMarkedAsRepeat(outcome) && outcome.Error == nil && hasFilledTip(s.submission.Payment) {
+			// No other purchase has these bytes, so the caller loses nothing with the mark.
+			outcome.Result = append(bytes.TrimSuffix(outcome.Result, []byte(duplicateMark)), '}')
+		}
 		err := overrideOutcome(outcome, fallback, s.api.backend.GetFreshness())
 		if err != nil {
 			call.Finish(nil, convertSubmitError(err, hash))
@@ -97,9 +104,27 @@ func overrideOutcome(outcome jsonrpc.ReplicaOutcome, fallback error, freshness c
 		return chainview.ErrOutcomeUnknown
 	case outcome.IsRefused:
 		return fallback
+	case outcome.MayBeTaken && isMarkedAsRepeat(outcome):
+		return errMayRepeatItself
 	case isPreconfirmed && !freshness.Preconfirming:
 		// No preconfirmation comes from a node that cannot reach the log.
 		return chainview.ErrNotConfirmed
 	}
 	return nil
+}
+
+// errMayRepeatItself replaces the mark of a repeat whose original may be an unanswered attempt of the same call.
+// A plain success would be wrong too, because the original may also be another purchase with the same bytes.
+var errMayRepeatItself = fmt.Errorf("%w: the payment is accepted, and executes once, so do not pay again; "+
+	"a replica has not answered whether this call was its first", chainview.ErrOutcomeUnknown)
+
+// isMarkedAsRepeat reports whether a replica says that another call has sent the same bytes.
+func isMarkedAsRepeat(outcome jsonrpc.ReplicaOutcome) bool {
+	failure, hasFailed := errors.AsType[*jsonrpc.Error](outcome.Error)
+	if hasFailed {
+		return strings.HasPrefix(failure.Message, alreadyKnownText)
+	}
+	// The receipt of another hash of the same intent is no verdict on the call.
+	return bytes.HasSuffix(outcome.Result, []byte(duplicateMark)) &&
+		!gjson.GetBytes(outcome.Result, "sentTransactionHash").Exists()
 }

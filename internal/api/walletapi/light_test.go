@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -53,4 +54,19 @@ func TestLightGatewayWithoutTheLogShowsNoPreconfirmation(t *testing.T) {
 	require.False(t, filter.mustWithhold(encodeProof(1)), "the block is final")
 	require.False(t, filter.mustWithhold([]byte(`{"blockNumber":"0x2"}`)), "a finality proof")
 	require.False(t, filter.mustWithhold([]byte("null")))
+}
+
+// The replica that did not answer may have sequenced the call, whose second attempt is then a repeat of itself.
+func TestLightGatewayMarksNoRepeatAfterAnUnansweredAttempt(t *testing.T) {
+	known := convertSubmitError(errAlreadyKnown, common.Hash{1})
+	duplicate := []byte(`{"confirmation":"final"` + duplicateMark)
+	for _, outcome := range []jsonrpc.ReplicaOutcome{{Error: known}, {Result: duplicate}} {
+		require.NoError(t, overrideOutcome(outcome, chainview.ErrUnavailable, chainfixture.Fresh))
+		outcome.MayBeTaken = true
+		err := overrideOutcome(outcome, chainview.ErrUnavailable, chainfixture.Fresh)
+		require.ErrorIs(t, err, chainview.ErrOutcomeUnknown)
+		require.NotContains(t, err.Error(), "already known")
+	}
+	original := jsonrpc.ReplicaOutcome{Result: []byte(`{"confirmation":"final"}`), MayBeTaken: true}
+	require.NoError(t, overrideOutcome(original, chainview.ErrUnavailable, chainfixture.Fresh))
 }

@@ -28,8 +28,16 @@ const (
 	repeatWindow = time.Second
 )
 
-var errAlreadyKnown = errors.New("already known: the payment is accepted, and executes once; " +
-	"if this call is a separate purchase, it is not paid and needs the next nonce")
+// A repeat gets a receipt that ends with duplicateMark, or an error that starts with alreadyKnownText.
+const (
+	duplicateMark    = `,"duplicate":true}`
+	alreadyKnownText = "already known"
+)
+
+// errAlreadyKnown may answer a client's only call, which a load balancer has sent twice. So its advice depends on
+// what only the client knows.
+var errAlreadyKnown = errors.New(alreadyKnownText + ": the payment is accepted, and executes once; " +
+	"do not pay again, unless you have signed this same hash for another purchase")
 
 // sendCall joins a call and its submission in one allocation.
 type sendCall struct {
@@ -164,7 +172,7 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		buffer := s.call.GetResultBuffer(estimateReceiptBytes(record.Payment))
 		receipt := appendVisibleReceipt(buffer, &record, baseFee, shown)
 		if record.IsRepeat {
-			receipt = append(receipt[:len(receipt)-len("}")], `,"duplicate":true}`...)
+			receipt = append(receipt[:len(receipt)-len("}")], duplicateMark...)
 		}
 		if record.Status == chainview.StatusProvisional && !record.HasQuorum {
 			s.call.MarkStale()

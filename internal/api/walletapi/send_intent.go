@@ -43,5 +43,5 @@ func (s *sendCall) encodeExecutedReceipt(executedHash common.Hash) ([]byte, erro
 	}
 	receipt := appendVisibleReceipt(nil, &record, baseFee, newSubmitterVisibility(s.call.Grant(), record.Payment))
 	receipt = appendData(receipt[:len(receipt)-len("}")], `,"sentTransactionHash":`, s.submission.Payment.Hash[:])
-	return append(receipt, `,"duplicate":true}`...), nil
+	return append(receipt, duplicateMark...), nil
 }

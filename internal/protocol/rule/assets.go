@@ -149,7 +149,11 @@ func (x *Executor) callBalanceOf(call invocation) error {
 }
 
 func (x *Executor) callAllowance(call invocation) error {
-	return x.returnInteger(x.getValue(getAllowanceKey(call.asset, new(call.getAddress(0)), new(call.getAddress(1)))))
+	owner, spender := call.getAddress(0), call.getAddress(1)
+	if x.isHidden(&owner) && x.isHidden(&spender) {
+		return x.returnInteger(uint256.Int{})
+	}
+	return x.returnInteger(x.getValue(getAllowanceKey(call.asset, &owner, &spender)))
 }
 
 func (x *Executor) callTransfer(call invocation) error {

@@ -56,9 +56,13 @@ const (
 func (x *Executor) loadHold(payer common.Address, id common.Hash) hold {
 	key := hashKey(kindHoldTerms, payer[:], id[:])
 	terms := encodeWords(x.getValue(key))
+	payee := common.Address(terms[addressOffset:])
+	if x.isHidden(&payer) && x.isHidden(&payee) {
+		return hold{payer: payer, id: id, termsKey: key}
+	}
 	return hold{
 		payer:     payer,
-		payee:     common.Address(terms[addressOffset:]),
+		payee:     payee,
 		id:        id,
 		asset:     binary.BigEndian.Uint32(terms[termsAssetOffset:]),
 		expiresAt: binary.BigEndian.Uint32(terms[termsExpiryOffset:]),

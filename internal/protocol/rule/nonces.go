@@ -105,6 +105,9 @@ func (x *Executor) useExpiringNonce(validBefore uint64) error {
 }
 
 func (x *Executor) getNonce(account common.Address, nonceKey uint256.Int) uint64 {
+	if x.isHidden(&account) {
+		return 0
+	}
 	if nonceKey.IsZero() {
 		_, nonce := x.State.GetAccount(account)
 		return nonce

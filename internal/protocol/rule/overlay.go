@@ -139,6 +139,10 @@ func (x *Executor) getBalance(owner *common.Address, asset uint32) *uint256.Int 
 
 // moveFunds adds a transfer if from can pay it, or if that failure is deferred. memo is a part of the input of a call.
 func (x *Executor) moveFunds(from, to *common.Address, asset uint32, amount *uint256.Int, memo []byte) error {
+	if x.isHidden(from) {
+		x.addTransfer(from, to, asset, amount, memo)
+		return nil
+	}
 	available := x.getBalance(from, asset)
 	if available.Lt(amount) {
 		failure := fundsError{*from, *from == x.result.Sender, asset, *amount, *available}

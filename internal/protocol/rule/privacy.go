@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // A refusal is free and leaves no trace, so one that depended on another account's funds would let a spender or the
@@ -47,4 +50,52 @@ func (d *deferral) getReadableError(isReadable func(common.Address) bool) error 
 		return nil
 	}
 	return d.deferredError
+}
+
+// restrictedState is the part of a state that the caller of a query may read. All else reads as absent, so no answer
+// can depend on it. A kind of record that GetRecord does not list is hidden from every caller.
+type restrictedState struct {
+	state      State
+	isReadable func(common.Address) bool
+}
+
+// newQueryExecutor returns the executor of a call or a dry run of sender.
+func newQueryExecutor(state State, block Block, sender common.Address, isReadable func(common.Address) bool) *Executor {
+	x := &Executor{State: restrictedState{state, isReadable}, Block: block, isReadable: isReadable}
+	x.begin(nil, sender)
+	return x
+}
+
+// GetAccount implements State.
+func (s restrictedState) GetAccount(address common.Address) (balance uint256.Int, nonce uint64) {
+	if !s.isReadable(address) {
+		return balance, 0
+	}
+	return s.state.GetAccount(address)
+}
+
+// GetRecord implements State.
+func (s restrictedState) GetRecord(key effects.Key) effects.Record {
+	switch key.GetKind() {
+	case kindAssetCount, kindAssetTerms, kindAssetText, kindAssetSupply, effects.KindFrozen:
+		return s.state.GetRecord(key)
+	case kindKeyedNonce, kindAllowance, kindHoldTerms, kindHoldAmount:
+		// These keys are hashes. Each has the sender as a party, unless getNonce, callAllowance or loadHold checks that.
+		return s.state.GetRecord(key)
+	case effects.KindTimer:
+		timer := s.state.GetRecord(key)
+		if s.isReadable(timer.Value.Bytes20()) {
+			return timer
+		}
+	case effects.KindBalance, kindAllowanceCount, kindHoldSlot, kindHoldSlotMask, kindHoldIDCount:
+		if s.isReadable(*key.GetAccount()) {
+			return s.state.GetRecord(key)
+		}
+	}
+	return effects.Record{}
+}
+
+// isHidden reports whether the executor serves a query whose caller may not read account.
+func (x *Executor) isHidden(account *common.Address) bool {
+	return x.isReadable != nil && !x.isReadable(*account)
 }

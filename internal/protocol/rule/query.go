@@ -19,8 +19,7 @@ const reservedCode = 0xfe
 func Call(
 	state State, block Block, sender common.Address, call envelope.Call, isReadable func(common.Address) bool,
 ) ([]byte, error) {
-	x := &Executor{State: state, Block: block}
-	x.begin(nil, sender)
+	x := newQueryExecutor(state, block, sender, isReadable)
 	if block.IsReserved(&call.To) {
 		called, invoked, err := x.findFunction(&call)
 		if err != nil {
@@ -42,16 +41,15 @@ func Call(
 
 // DryRun returns the effects that the calls of content would have, without memos. It ignores the signatures, the nonce,
 // the validity window and the fee caps. It charges the fee to feePayer, unless that is nil. An error wraps the reason
-// for which the payment would be refused. The calls are taken to fit the funds of the accounts that they debit, unless
-// isReadable is true of all of those.
+// for which the payment would be refused. It reads nothing of an account of which isReadable is false, except its freeze,
+// and takes the calls to fit the funds of such accounts. The logs of the effects are numbered from 0.
 //
 // For a payment of type 0 to 2, pass its one call and its access list: the gas is the same.
 func DryRun(
 	state State, block Block, content *envelope.Envelope, sender common.Address, feePayer *common.Address,
 	isReadable func(common.Address) bool,
 ) (*effects.Effects, error) {
-	x := &Executor{State: state, Block: block}
-	x.begin(nil, sender)
+	x := newQueryExecutor(state, block, sender, isReadable)
 	x.result.GasUsed = chain.ComputeEnvelopeGas(content)
 	if feePayer != nil {
 		x.result.FeePayer = *feePayer

@@ -91,6 +91,8 @@ type Executor struct {
 	// HasNoFrozenAccount may be set if State has no record of effects.KindFrozen. It spares two reads for each call.
 	HasNoFrozenAccount bool
 
+	// isReadable is nil unless the executor serves a query. See restrictedState.
+	isReadable func(common.Address) bool
 	// payment is nil in a dry run.
 	payment *chain.Payment
 	// result holds the effects so far.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -23,22 +24,46 @@ type claims struct {
 	IsOperator bool                   `json:"operator,omitempty"`
 }
 
+// ignoredMemberOptions let a member that a node ignores be repeated, or hold invalid Unicode, as a name that is cut
+// inside an emoji does.
+var ignoredMemberOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
+var (
+	errRepeatedMember = errors.New(`"alg", "aud", "exp", "nbf", "addresses" or "operator" is repeated`)
+	errCriticalHeader = errors.New(`the header has "crit", and this node supports no extension`)
+)
+
+// usedMember is a claim or a header that a node uses. It must not be repeated, because parsers differ on which counts.
+type usedMember[Value any] struct {
+	value     Value
+	isPresent bool
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *usedMember[Value]) UnmarshalJSON(encoded []byte) error {
+	if m.isPresent {
+		return errRepeatedMember
+	}
+	m.isPresent = true
+	return json.Unmarshal(encoded, &m.value, ignoredMemberOptions)
+}
+
 // UnmarshalJSON reads only the claims that a node uses, so that a numeric "sub" is no error. It matches names exactly:
 // the standard decoder would take a login service's claim "Operator" for ours.
 func (c *claims) UnmarshalJSON(encoded []byte) error {
 	var used struct {
-		Audience   jwt.ClaimStrings       `json:"aud"`
-		ExpiresAt  *jwt.NumericDate       `json:"exp"`
-		NotBefore  *jwt.NumericDate       `json:"nbf"`
-		Addresses  []chain.CheckedAddress `json:"addresses"`
-		IsOperator bool                   `json:"operator"`
+		Audience   usedMember[jwt.ClaimStrings]       `json:"aud"`
+		ExpiresAt  usedMember[*jwt.NumericDate]       `json:"exp"`
+		NotBefore  usedMember[*jwt.NumericDate]       `json:"nbf"`
+		Addresses  usedMember[[]chain.CheckedAddress] `json:"addresses"`
+		IsOperator usedMember[bool]                   `json:"operator"`
 	}
-	err := json.Unmarshal(encoded, &used)
+	err := json.Unmarshal(encoded, &used, ignoredMemberOptions)
 	*c = claims{
 		RegisteredClaims: jwt.RegisteredClaims{
-			Audience: used.Audience, ExpiresAt: used.ExpiresAt, NotBefore: used.NotBefore,
+			Audience: used.Audience.value, ExpiresAt: used.ExpiresAt.value, NotBefore: used.NotBefore.value,
 		},
-		Addresses: used.Addresses, IsOperator: used.IsOperator,
+		Addresses: used.Addresses.value, IsOperator: used.IsOperator.value,
 	}
 	return err
 }
@@ -53,13 +78,18 @@ func parseSignedSegments(parser *jwt.Parser, signed string) (algorithm string, p
 		return "", nil, err
 	}
 	var header struct {
-		Algorithm string `json:"alg"`
+		Algorithm usedMember[string] `json:"alg"`
+		Critical  jsontext.Value     `json:"crit"`
 	}
-	if err := json.Unmarshal(encodedHeader, &header); err != nil {
+	if err := json.Unmarshal(encodedHeader, &header, ignoredMemberOptions); err != nil {
 		return "", nil, err
 	}
+	// Section 4.1.11 of RFC 7515 requires this refusal.
+	if header.Critical != nil {
+		return "", nil, errCriticalHeader
+	}
 	parsed = new(claims)
-	return header.Algorithm, parsed, parsed.UnmarshalJSON(encodedClaims)
+	return header.Algorithm.value, parsed, parsed.UnmarshalJSON(encodedClaims)
 }
 
 func (c *claims) validateScope() error {

@@ -2,14 +2,14 @@ package access
 
 import (
 	"encoding/base64"
+	"errors"
 	"testing"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 )
 
-// parseSignedSegments may refuse more than the library only for a header with a duplicate name or invalid Unicode.
+// parseSignedSegments may refuse more than the library only for a header with "crit" or a repeated "alg".
 func FuzzParseSignedSegmentsEqualsTheLibrary(f *testing.F) {
 	const validHeader, validClaims = `{"alg":"ES256","typ":"JWT"}`, `{"aud":"a","exp":1,"operator":true}`
 	for _, header := range []string{
@@ -34,7 +34,8 @@ func FuzzParseSignedSegmentsEqualsTheLibrary(f *testing.F) {
 		token, _, libraryError := parser.ParseUnverified(signed+".AAAA", expected)
 		algorithm, actual, err := parseSignedSegments(parser, signed)
 		if err != nil || jwt.GetSigningMethod(algorithm) == nil {
-			require.True(t, libraryError != nil || !jsontext.Value(header).IsValid(), "error %v", err)
+			isStricter := errors.Is(err, errCriticalHeader) || errors.Is(err, errRepeatedMember)
+			require.True(t, libraryError != nil || isStricter, "error %v", err)
 			return
 		}
 		require.NoError(t, libraryError)

@@ -55,6 +55,10 @@ func (k *verificationKey) hasSigned(text string, signature []byte) bool {
 // parsePublicKeys returns the distinct keys of 1 to maxKeyCount PEM blocks. It refuses a damaged block, which
 // pem.Decode would skip.
 func parsePublicKeys(contents []byte) ([]*verificationKey, error) {
+	// pem.Decode skips any other text as a comment. Every JSON Web Key has this member.
+	if bytes.Contains(contents, []byte(`"kty"`)) {
+		return nil, errors.New("found a JSON Web Key, expected only PEM blocks: convert it to a PUBLIC KEY block")
+	}
 	var keys []*verificationKey
 	for block, rest := pem.Decode(contents); block != nil; block, rest = pem.Decode(rest) {
 		key, err := parsePublicKey(block)

@@ -146,6 +146,11 @@ func (v *Verifier) verifySignature(token string) (*claims, *verificationKey, err
 			continue
 		}
 		algorithm, parsed, err := parseSignedSegments(parser, token[:dotIndex])
+		for _, reason := range []error{errRepeatedMember, errCriticalHeader} {
+			if errors.Is(err, reason) {
+				return nil, nil, reason
+			}
+		}
 		if err != nil || algorithm != key.method.Alg() {
 			return nil, nil, errors.New(
 				`expected a JWT with its key's "alg", whose claims have the right types, with valid "addresses"`)

@@ -43,7 +43,11 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return call.Subscribe(ethNotificationMethod, a.newLogStream(parsed).run)
+		stream, err := a.newLogStream(parsed)
+		if err != nil {
+			return nil, err
+		}
+		return call.Subscribe(ethNotificationMethod, stream.run)
 	}
 	return nil, jsonrpc.Errorf(jsonrpc.CodeMethodNotFound, "no %.40q subscription in eth namespace: expected newHeads or logs", kind.Str)
 }

@@ -249,8 +249,16 @@ func (q *logQuery) addLogs(record *chainview.PaymentRecord) error {
 }
 
 // newLogStream returns a logs subscription. It has the logs of final blocks on every path, so it removes none.
-func (a *api) newLogStream(filter *logFilter) *headStream {
+//
+// It may omit no block, so it starts after the held view. That view must be at most a brief outage old, or the
+// subscriber would get old logs as new ones.
+func (a *api) newLogStream(filter *logFilter) (*headStream, error) {
+	freshness := a.backend.GetFreshness()
+	if freshness.Behind || !freshness.Recent && !freshness.IsAccepting() {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, staleHeadsReason)
+	}
 	stream := a.newHeadStream(false)
+	stream.hasFreshStart = true
 	stream.name = "logs"
 	stream.notify = func(seal *chain.Entry) error {
 		if !hasLogs(seal) {
@@ -271,5 +279,5 @@ func (a *api) newLogStream(filter *logFilter) *headStream {
 		}
 		return nil
 	}
-	return stream
+	return stream, nil
 }

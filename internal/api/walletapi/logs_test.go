@@ -15,7 +15,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 var firstEmitter, secondEmitter = effects.GetAssetAddress(1), effects.GetAssetAddress(2)
@@ -150,4 +152,34 @@ func FuzzParseTopics(f *testing.F) {
 			filter.matches(effects.Log{})
 		}
 	})
+}
+
+func TestLogsSubscriptionThatStartsInABriefOutageOmitsNoBlock(t *testing.T) {
+	node := startVersion2Node(t)
+	node.SetFreshness(chainview.Freshness{Recent: true})
+	logs := make(chan types.Log, 8)
+	subscription, err := node.getEthereumClient().SubscribeFilterLogs(t.Context(), ethereum.FilterQuery{}, logs)
+	require.NoError(t, err)
+	defer subscription.Unsubscribe()
+	for range 3 {
+		node.addEvents(firstEmitter, 1)
+		node.branch.Seal()
+	}
+	node.publish()
+	node.SetFreshness(chainfixture.Fresh)
+	node.addEvents(firstEmitter, 1)
+	node.branch.Seal()
+	node.publish()
+	for block := range uint64(4) {
+		require.Equal(t, block+1, (<-logs).BlockNumber)
+	}
+}
+
+// Such a node cannot tell the blocks before the subscription from those after it.
+func TestLogsSubscriptionIsRefusedOnAnOldView(t *testing.T) {
+	node := startVersion2Node(t)
+	for _, freshness := range []chainview.Freshness{{}, {Provisional: true, Recent: true, Behind: true}} {
+		node.SetFreshness(freshness)
+		node.requireCallError(jsonrpc.CodeUnavailable, "stale", "eth_subscribe", "logs", map[string]any{})
+	}
 }

@@ -100,6 +100,8 @@ type payment struct {
 	isLarge, isBufferedResend, isInWindow, isIndexed bool
 	// wasSentAfterDependencies is set once deferRefusal has queued a copy with no earlier dependency left.
 	wasSentAfterDependencies bool
+	// inConnection belongs to the dependencyIndex too. It is nil unless the payment is indexed and has a connection.
+	inConnection *connectionMember
 	// isAccepted is set once any chain has held the payment, also a solo one. From then on this node sends it until it is final or rejected.
 	isAccepted bool
 	// wasStored is set once the view has held it at a committed slot, which is on two disks. Only then is a client told "accepted".
@@ -223,7 +225,7 @@ type tracker struct {
 func newTracker(node *localNode, upstream *upstream) *tracker {
 	t := &tracker{localNode: node, upstream: upstream, byHash: map[common.Hash]*payment{}}
 	t.intentLookups = map[common.Hash][]common.Hash{}
-	t.dependencies = dependencyIndex{byReceiver: map[common.Address][]uint64{}, byNonce: map[uint64][]uint64{}}
+	t.dependencies = newDependencyIndex()
 	t.abandoned = abandonedQueue{localNode: node, upstream: upstream, tracker: t}
 	return t
 }
@@ -252,7 +254,7 @@ func (t *tracker) addCall(p *payment, call waiter, first stage) {
 		p.waiters = p.firstWaiter[:0]
 		t.trackPayment(now, p, first)
 		if p.stage < stageInChain {
-			t.dependencies.add(p)
+			t.dependencies.add(p, submission.ConnectionID)
 		}
 	}
 	p.parkUntil = max(p.parkUntil, call.getParkingDeadline())
@@ -346,6 +348,9 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	}
 	if next != stageQueued && next != stageSent {
 		t.large.removeFromWindow(p)
+	}
+	if next == stageInChain {
+		p.inConnection.recordSequencing()
 	}
 	if next >= stageInChain {
 		t.dependencies.remove(p)

@@ -70,6 +70,7 @@ func (a *api) submitScreened(calls []*jsonrpc.Call, screenings []screening, refu
 			continue
 		}
 		send.submission.Done = send.finish
+		send.submission.ConnectionID = call.ConnectionID()
 		if conn := call.GetWebSocket(); conn != nil {
 			send.submission.Writer = conn
 		}

@@ -81,8 +81,9 @@ type PaymentRecord struct {
 	// Voided lists the slots that the payment had and that a void mark cancelled. They include Slot if the payment
 	// had other transfers or events there.
 	Voided []chain.Slot
-	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
-	FinalHeight uint64
+	// FinalHeight and FinalTimestamp are those of the final block of the view that the record was read from. GetPayment
+	// sets them.
+	FinalHeight, FinalTimestamp uint64
 	// HasQuorum is set by GetPayment and Submit if a live quorum leader vouches for that view.
 	// Otherwise a majority elsewhere may know more.
 	HasQuorum bool
@@ -119,6 +120,8 @@ type Submission struct {
 	DelegatedOrigin *chain.Origin
 	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
 	ResponseIndex int
+	// ConnectionID identifies the client's connection, whose payments keep their order. It is 0 if there is none.
+	ConnectionID uint64
 	// SharesRefusal is set if the response also has a call that went to Backend.RefuseExcess.
 	SharesRefusal bool
 	// IsSelected is set if a filter of Backend.GetNonceFilter has admitted the payment.

@@ -38,7 +38,9 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 	local := LocalStatus{UnindexedHeight: m.replica.GetUnindexedHeight(), Proofs: m.GetProofs(), view: m.replica.View()}
 	freshness := local.Proofs.Evaluate(now)
 	local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
-	local.Record.FinalHeight, local.Record.HasQuorum = m.replica.View().Final.Block, freshness.Final
+	local.Record.FinalHeight = local.view.Final.Block
+	local.Record.FinalTimestamp = local.view.Final.Seal().Header.Time
+	local.Record.HasQuorum = freshness.Final
 	if p := m.tracker.byHash[hash]; local.Record.Status == chainview.StatusUnknown && p != nil && p.wasStored {
 		local.Record.Status = chainview.StatusAccepted
 	}
@@ -256,7 +258,11 @@ func (q *StatusQuery) checkAbsence(record *chainview.PaymentRecord) error {
 // buildFinalRecord returns final, a record of the history, with what the view's record adds to it.
 func buildFinalRecord(final chainview.PaymentRecord, local *chainview.PaymentRecord) chainview.PaymentRecord {
 	final.SetVoided(local.Voided)
-	// A producer's history may be ahead of the view.
-	final.FinalHeight, final.HasQuorum = max(local.FinalHeight, final.Slot.Block), local.HasQuorum
+	final.HasQuorum = local.HasQuorum
+	final.FinalHeight, final.FinalTimestamp = local.FinalHeight, local.FinalTimestamp
+	if final.Slot.Block > local.FinalHeight {
+		// A producer's history may be ahead of the view.
+		final.FinalHeight, final.FinalTimestamp = final.Slot.Block, final.BlockTime
+	}
 	return final
 }

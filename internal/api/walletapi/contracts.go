@@ -130,26 +130,39 @@ func findView(calls []envelope.Call) *viewCall {
 	if len(calls) != 1 || !contract.IsReserved(&calls[0].To) || !calls[0].Value.IsZero() {
 		return nil
 	}
-	input := calls[0].Input
-	for _, functions := range []*abi.ABI{contract.Asset, contract.Nonces, contract.Holds, contract.Authority} {
-		method, err := functions.MethodById(input)
-		if err != nil {
-			continue
-		}
-		if !method.IsConstant() {
-			return nil
-		}
-		view := &viewCall{name: method.Name}
-		// The rule refuses an input that is too short, or a word that exceeds its type, before it reads.
-		for index, argument := range method.Inputs {
-			end := selectorBytes + (index+1)*common.HashLength
-			if argument.Type.T == abi.AddressTy && end <= len(input) {
-				view.parties = append(view.parties, common.BytesToAddress(input[:end]))
-			}
-		}
-		return view
+	method := findFunction(calls[0].Input)
+	if method == nil {
+		return &viewCall{}
 	}
-	return &viewCall{}
+	if !method.IsConstant() {
+		return nil
+	}
+	return &viewCall{name: method.Name, parties: listAddressArguments(method, calls[0].Input)}
+}
+
+// findFunction returns the function of any reserved address that input selects, or nil.
+func findFunction(input []byte) *abi.Method {
+	for _, functions := range []*abi.ABI{contract.Asset, contract.Nonces, contract.Holds, contract.Authority} {
+		if method, err := functions.MethodById(input); err == nil {
+			return method
+		}
+	}
+	return nil
+}
+
+// listAddressArguments returns the addresses that input gives to method, which may be nil.
+func listAddressArguments(method *abi.Method, input []byte) (addresses []common.Address) {
+	if method == nil {
+		return nil
+	}
+	// The rule refuses an input that is too short, or a word that exceeds its type, before it reads.
+	for index, argument := range method.Inputs {
+		end := selectorBytes + (index+1)*common.HashLength
+		if argument.Type.T == abi.AddressTy && end <= len(input) {
+			addresses = append(addresses, common.BytesToAddress(input[:end]))
+		}
+	}
+	return addresses
 }
 
 func (v *viewCall) authorizeArguments(call *jsonrpc.Call) error {

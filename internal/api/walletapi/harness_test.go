@@ -193,6 +193,7 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 				return record, err
 			}
 			record.FinalHeight, record.HasQuorum = view.Final.Block, n.GetFreshness().Final
+			record.FinalTimestamp = view.Final.Seal().Header.Time
 			if !record.HasQuorum && n.isQuorumReturning.Swap(false) {
 				record.IsNewSoloView = true
 				n.branch.OpenQuorumEpoch()
@@ -202,7 +203,10 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 			return record, nil
 		}
 	}
-	return chainview.PaymentRecord{Status: chainview.StatusUnknown, FinalHeight: view.Final.Block, HasQuorum: n.GetFreshness().Final}, err
+	return chainview.PaymentRecord{
+		Status: chainview.StatusUnknown, FinalHeight: view.Final.Block, FinalTimestamp: view.Final.Seal().Header.Time,
+		HasQuorum: n.GetFreshness().Final,
+	}, err
 }
 
 func (n *testNode) ListPayments(_ context.Context, address common.Address, from chain.Slot, limit int) (page []chainview.PaymentRecord, _ error) {

@@ -39,6 +39,9 @@ func (a *api) findPayment(call *jsonrpc.Call, detail chainview.Detail) (chainvie
 			break
 		}
 	}
+	if record.Unplaced != nil && !call.Grant().Covers(record.Unplaced.Sender) {
+		record.Unplaced = a.addSignedEffects(record.Unplaced)
+	}
 	if err := authorizePayment(call, cmp.Or(record.Payment, record.Unplaced)); err != nil {
 		return chainview.PaymentRecord{}, err
 	}
@@ -143,7 +146,7 @@ func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	redactReason(call.Grant(), &record)
-	status := appendStatus(make([]byte, 0, statusBytes), &record, a.getHeldView().Final.Seal().Header.Time)
+	status := appendStatus(make([]byte, 0, statusBytes), &record, record.FinalTimestamp)
 	if record.Payment != nil && record.Payment.Hash != hash {
 		// hash is the intent ID of that envelope.
 		status = append(appendData(status[:len(status)-len("}")], `,"executedHash":`, record.Payment.Hash[:]), '}')

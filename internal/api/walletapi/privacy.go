@@ -32,7 +32,8 @@ func hideIntent(grant *access.Grant, key common.Hash, record *chainview.PaymentR
 	found := cmp.Or(record.Payment, record.Unplaced)
 	if found != nil && found.Hash != key && !grant.Covers(found.Sender) {
 		*record = chainview.PaymentRecord{
-			Status: chainview.StatusUnknown, FinalHeight: record.FinalHeight, HasQuorum: record.HasQuorum,
+			Status: chainview.StatusUnknown, FinalHeight: record.FinalHeight, FinalTimestamp: record.FinalTimestamp,
+			HasQuorum: record.HasQuorum,
 		}
 	}
 }

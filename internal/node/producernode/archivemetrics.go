@@ -36,6 +36,10 @@ func registerScrubMetrics(registerer prometheus.Registerer, store *archive.Store
 			Name: "zanzibar_producer_upload_backlog_seconds",
 			Help: "Chain time of the stored blocks that are not known to be in the object storage.",
 		}, func() float64 { return store.GetStorageStatus().Backlog.Seconds() }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "zanzibar_producer_storage_missing_blocks",
+			Help: "Blocks whose object is lost or corrupt, and which this producer cannot upload again.",
+		}, func() float64 { return float64(store.GetStorageStatus().MissingBlockCount) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "zanzibar_producer_storage_failures_total", Help: "Requests to the object storage that failed.",
 		}, func() float64 { return float64(store.GetStorageStatus().FailureCount) }),

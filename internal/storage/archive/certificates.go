@@ -47,6 +47,7 @@ func (s *Store) queueCertificates(certificates chain.BlockCertificates) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.certificates[certificates.Block] = s.mu.certificates[certificates.Block].Merge(certificates)
+	s.cold.recordCertificates(certificates.Block)
 }
 
 func (s *Store) writeCertificates(ctx context.Context, written []chain.BlockCertificates) error {
@@ -60,6 +61,10 @@ func (s *Store) writeCertificates(ctx context.Context, written []chain.BlockCert
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, certificates := range written {
+		// queueCertificates has recorded those of the queue.
+		if _, isQueued := s.mu.certificates[certificates.Block]; !isQueued {
+			s.cold.recordCertificates(certificates.Block)
+		}
 		if s.mu.certificates[certificates.Block].Subtract(certificates).IsEmpty() {
 			delete(s.mu.certificates, certificates.Block)
 		}

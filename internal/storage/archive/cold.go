@@ -33,10 +33,24 @@ func (b *blockSet) add(added history.Coverage) {
 	b.coverage = b.coverage.Merge(added)
 }
 
+func (b *blockSet) remove(removed history.Coverage) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.coverage = b.coverage.Subtract(removed)
+}
+
 func (b *blockSet) set(replacement history.Coverage) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.coverage = replacement
+}
+
+func countBlocks(blocks history.Coverage) uint64 {
+	return blocks.GetHeight() - blocks.CountMissing(1, blocks.GetHeight())
+}
+
+func selectBlock(number uint64) history.Coverage {
+	return history.Coverage{{First: number, Last: number}}
 }
 
 // coldHistory is a producer's use of the object storage. Its tasks read the block files, so no failure or delay of the
@@ -46,7 +60,8 @@ func (b *blockSet) set(replacement history.Coverage) {
 //  2. checkOlderBlocks looks at it again after the upload window, which also catches up after an outage.
 //  3. verifyExpiredBlocks reads it back just before the retention deletes it, on every producer.
 //
-// Each of them uploads the block again if the object is absent, corrupt, or lacks a proof.
+// Each of them uploads the block again if the object is absent, corrupt, or lacks a proof. The tasks of coldscrub.go
+// keep checking it afterwards.
 type coldHistory struct {
 	*Store
 	storage *coldstore.Store
@@ -56,15 +71,32 @@ type coldHistory struct {
 
 	// uploaded, checked and verified hold the blocks that have passed each of the three tasks.
 	uploaded, checked, verified blockSet
+	amended                     amendedBlocks
 	// storedAt belongs to uploadNewBlocks, and savedAt to checkOlderBlocks.
-	storedAt       map[uint64]time.Time
-	savedAt        time.Time
-	comparedMemory *semaphore.Weighted
+	storedAt                     map[uint64]time.Time
+	savedAt                      time.Time
+	comparedMemory, uploadMemory *semaphore.Weighted
+	// copiedProofsFloor belongs to checkExpiredProofsAreUploaded.
+	copiedProofsFloor uint64
+
+	record *storageRecordFile
+	// seen holds the blocks that have had an object, at any URL. lost holds those that must have one and do not, and
+	// corrupt those whose object fails its verification. The two leave out what the local disk can upload again.
+	seen, lost, corrupt blockSet
+	// isRecordSaved and recheckedAt belong to repairMissingBlocks.
+	isRecordSaved bool
+	recheckedAt   time.Time
+	// previousStorages are those of the earlier URLs, newest first. They are only read.
+	previousStorages []*coldstore.Store
 
 	// coldIndex is nil until its files have been read.
 	coldIndex atomic.Pointer[history.Index]
-	// absent holds the pruned blocks that neither the storage nor a peer has.
+	// absent holds the expired blocks without an index that neither a storage nor a peer can supply.
 	absent blockSet
+	// unlinked holds the blocks whose objects nothing shows to be of this chain, because a later one is lost.
+	unlinked blockSet
+	// unlinkedResetAt belongs to indexStoredBlocks.
+	unlinkedResetAt time.Time
 	// linked holds, by generation, the blocks of that generation which are known to be of this chain. Two final blocks
 	// differ only if their generations do.
 	linked struct {
@@ -80,11 +112,13 @@ func newColdHistory(store *Store) *coldHistory {
 	cold := &coldHistory{
 		Store: store, storage: store.options.Storage, storedAt: map[uint64]time.Time{},
 		comparedMemory: semaphore.NewWeighted(maxComparedBytes), cache: newColdCache(),
-		finalSeals: lru.NewCache[common.Hash, struct{}](cachedFinalSealCount),
+		uploadMemory: semaphore.NewWeighted(maxComparedBytes),
+		finalSeals:   lru.NewCache[common.Hash, struct{}](cachedFinalSealCount),
 	}
 	cold.linked.byGeneration = map[uint64]history.Coverage{}
 	cold.ctx, cold.cancel = context.WithCancel(context.Background())
 	cold.checked.set(cold.getProgress().Checked)
+	cold.loadRecord()
 	return cold
 }
 
@@ -97,6 +131,10 @@ func (c *coldHistory) getProgress() history.StorageProgress {
 }
 
 func (c *coldHistory) saveProgress() error {
+	// The record keeps what the manifest has of an earlier URL.
+	if err := c.saveRecord(); err != nil {
+		return err
+	}
 	return c.manifest.Update(func(manifest *history.Manifest) {
 		manifest.Storage = history.StorageProgress{
 			ID: c.storage.GetID(), Checked: c.checked.get(), Indexed: c.getIndexedCoverage(),
@@ -108,6 +146,8 @@ func (c *coldHistory) listTasks() map[string]func(context.Context) error {
 	tasks := map[string]func(context.Context) error{
 		"upload": c.uploadNewBlocks, "check uploads": c.checkOlderBlocks, "verify uploads": c.verifyExpiredBlocks,
 		"upload snapshot": c.uploadSnapshot, "upload index": c.moveExpiredIndex, "index storage": c.indexStoredBlocks,
+		"list storage": c.repeatAfterPause(c.scrubListing), "scrub storage": c.repeatAfterPause(c.scrubContents),
+		"repair storage": c.repairMissingBlocks, "sweep storage": c.sweepAbandonedUploads,
 	}
 	for number, lane := range history.MergeLanes {
 		tasks[fmt.Sprint("merge in storage ", number)] = func(ctx context.Context) error {
@@ -121,7 +161,9 @@ func (c *coldHistory) listTasks() map[string]func(context.Context) error {
 type StorageStatus struct {
 	// Backlog is the time in which the chain has sealed the stored blocks that are not known to be uploaded.
 	Backlog time.Duration
-	// The counts are since Open.
+	// MissingBlockCount is the number of blocks whose object is lost or corrupt, and which the local disk lacks.
+	MissingBlockCount uint64
+	// These counts are since Open.
 	FailureCount, CorruptObjectCount uint64
 }
 
@@ -131,11 +173,10 @@ func (s *Store) GetStorageStatus() StorageStatus {
 	if cold == nil {
 		return StorageStatus{}
 	}
-	pending := cold.listPendingBlocks()
-	blockCount := pending.GetHeight() - pending.CountMissing(1, pending.GetHeight())
 	status := StorageStatus{
-		Backlog:      time.Duration(blockCount) * s.options.Genesis.Interval(),
-		FailureCount: cold.storage.CountFailures(), CorruptObjectCount: cold.storage.CountCorruptObjects(),
+		Backlog:           time.Duration(countBlocks(cold.listPendingBlocks())) * s.options.Genesis.Interval(),
+		MissingBlockCount: countBlocks(cold.listMissingBlocks()),
+		FailureCount:      cold.storage.CountFailures(), CorruptObjectCount: cold.storage.CountCorruptObjects(),
 	}
 	if index := cold.coldIndex.Load(); index != nil {
 		status.CorruptObjectCount += index.CountDamagedFiles()

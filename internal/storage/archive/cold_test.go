@@ -121,7 +121,7 @@ func (b *faultyBucket) findBlockPath(t *testing.T, number uint64) string {
 func (b *faultyBucket) newOptions(final *archivetest.Chain, retentionBlocks uint64) Options {
 	return Options{
 		Storage: coldstore.New(b, final.Network.Genesis), RetentionBlocks: retentionBlocks,
-		Signer: final.Network.Producers[0], snapshotCheckPeriod: time.Millisecond,
+		Signer: final.Network.Producers[0], snapshotCheckPeriod: time.Millisecond, storageScrubPause: time.Hour,
 	}
 }
 

@@ -24,7 +24,18 @@ import (
 // cachedFinalSealCount takes about 8 MiB.
 const cachedFinalSealCount = 1 << 16
 
-var errOtherParent = errors.New("it has another parent")
+var (
+	errOtherParent = errors.New("it has another parent")
+	errNotIndexed  = fmt.Errorf("%w: no index shows that it is final", chainview.ErrUnavailable)
+	errLostLink    = errors.New("the storage has lost that block")
+)
+
+// lostLinkError reports that the links from a block end before the block with number.
+type lostLinkError struct{ number uint64 }
+
+func (*lostLinkError) Error() string { return errLostLink.Error() }
+
+func (*lostLinkError) Unwrap() error { return errLostLink }
 
 func (c *coldHistory) isOfCurrentGeneration(block *history.SingleBlock) bool {
 	return chain.GetGeneration(block.Seal.Epoch) == c.GetGeneration()
@@ -36,7 +47,7 @@ func (c *coldHistory) followLinks(
 	ctx context.Context, first *history.SingleBlock, isAnchor func(*history.SingleBlock) bool,
 ) error {
 	snapshot, _ := c.state.ReadSnapshotSeal()
-	current, isLinked := first, true
+	current, isLinked, isLost := first, true, false
 	isUndecided := func() bool {
 		if snapshot != nil && snapshot.Block == current.Seal.Block {
 			isLinked = snapshot.Hash == current.Seal.Hash
@@ -46,7 +57,11 @@ func (c *coldHistory) followLinks(
 			isLinked = next.Entries[0].Parent == current.Seal.Hash
 			return false
 		}
-		return !isAnchor(current)
+		if isAnchor(current) {
+			return false
+		}
+		isLost = current != first && c.unlinked.get().Covers(current.Seal.Block, current.Seal.Block)
+		return !isLost
 	}
 	var err error
 	if isUndecided() {
@@ -62,8 +77,8 @@ func (c *coldHistory) followLinks(
 	}
 	const format = "block %d of the storage is not linked to this chain at block %d: %w"
 	switch {
-	case errors.Is(err, coldstore.ErrAbsent) || errors.Is(err, coldstore.ErrCorrupt):
-		err = errors.New(err.Error())
+	case isLost || errors.Is(err, coldstore.ErrAbsent) || errors.Is(err, coldstore.ErrCorrupt):
+		err = &lostLinkError{current.Seal.Block + 1}
 	case err == nil && !isLinked:
 		err = errOtherParent
 	case err == nil:
@@ -135,23 +150,97 @@ func (c *coldHistory) isLinked(block *history.SingleBlock) bool {
 	return c.linked.byGeneration[chain.GetGeneration(block.Seal.Epoch)].Covers(block.Seal.Block, block.Seal.Block)
 }
 
-// linkToCurrentGeneration follows the links from first, and adds the blocks on that path to linked.
+// isAncestorIfFinal reports whether the block of seal, if it was final, is an ancestor of the later one. The final
+// blocks of a generation form one chain, and an epoch starts from all that the earlier epochs made final. A solo block
+// has the epoch of its parent, and so may branch off within that.
+func isAncestorIfFinal(seal, later *chain.Entry) bool {
+	if chain.GetGeneration(seal.Epoch) != chain.GetGeneration(later.Epoch) || seal.Block >= later.Block {
+		return false
+	}
+	return seal.Epoch < later.Epoch || seal.Epoch == later.Epoch && !seal.Solo && !later.Solo
+}
+
+// hasLocalDescendant is isAncestorIfFinal for the seals that the local disk has at hand.
+func (c *coldHistory) hasLocalDescendant(seal *chain.Entry) bool {
+	if snapshot, err := c.state.ReadSnapshotSeal(); err == nil && isAncestorIfFinal(seal, snapshot) {
+		return true
+	}
+	return slices.ContainsFunc(c.blocks.GetCoverage(), func(stored history.Range) bool {
+		later, err := c.blocks.ReadSeal(stored.First)
+		return err == nil && isAncestorIfFinal(seal, later)
+	})
+}
+
+// readNextStoredBlock returns the first intact block from first on that is not in unlinked, or nil.
+func (c *coldHistory) readNextStoredBlock(ctx context.Context, first uint64) (*history.SingleBlock, error) {
+	for {
+		gap, _ := c.unlinked.get().FindGap(first, math.MaxUint64)
+		listed, err := c.storage.ListBlocks(ctx, gap.First, 1)
+		if len(listed) == 0 {
+			return nil, err
+		}
+		first = listed[0].First
+		if !gap.Contains(first) {
+			continue
+		}
+		block, err := c.storage.ReadBlock(ctx, first, c.verifier)
+		if !errors.Is(err, coldstore.ErrAbsent) && !errors.Is(err, coldstore.ErrCorrupt) {
+			return block, err
+		}
+		first++
+	}
+}
+
+// linkToCurrentGeneration shows that first, if it was final, is of this chain. Where a lost block ends the links, a
+// later block that is linked must show that.
 func (c *coldHistory) linkToCurrentGeneration(ctx context.Context, first *history.SingleBlock) error {
+	var lostLink error
+	for start := first; start != nil; {
+		isShown := start == first
+		err := c.markLinkedPath(ctx, start, func(next *history.SingleBlock) bool {
+			isShown = isShown || isAncestorIfFinal(first.Seal, next.Seal)
+			return c.isOfCurrentGeneration(next) || isShown && c.isLinked(next)
+		})
+		lost, isLost := errors.AsType[*lostLinkError](err)
+		switch {
+		case err == nil && isShown, isLost && c.hasLocalDescendant(first.Seal):
+			c.markLinked(chain.GetGeneration(first.Seal.Epoch), selectBlock(first.Seal.Block))
+			return nil
+		case !isLost:
+			return cmp.Or(err, lostLink)
+		}
+		lostLink = cmp.Or(lostLink, err)
+		start, err = c.readNextStoredBlock(ctx, lost.number)
+		if err != nil {
+			return err
+		}
+	}
+	return lostLink
+}
+
+// markLinkedPath is followLinks, and adds the blocks on that path to linked.
+func (c *coldHistory) markLinkedPath(
+	ctx context.Context, first *history.SingleBlock, isAnchor func(*history.SingleBlock) bool,
+) error {
 	path := map[uint64]history.Range{}
 	err := c.followLinks(ctx, first, func(next *history.SingleBlock) bool {
 		generation, number := chain.GetGeneration(next.Seal.Epoch), next.Seal.Block
 		path[generation] = history.Range{First: cmp.Or(path[generation].First, number), Last: number}
-		return c.isOfCurrentGeneration(next)
+		return isAnchor(next)
 	})
 	if err != nil {
 		return err
 	}
-	c.linked.Lock()
-	defer c.linked.Unlock()
 	for generation, blocks := range path {
-		c.linked.byGeneration[generation] = c.linked.byGeneration[generation].Merge(history.Coverage{blocks})
+		c.markLinked(generation, history.Coverage{blocks})
 	}
 	return nil
+}
+
+func (c *coldHistory) markLinked(generation uint64, blocks history.Coverage) {
+	c.linked.Lock()
+	defer c.linked.Unlock()
+	c.linked.byGeneration[generation] = c.linked.byGeneration[generation].Merge(blocks)
 }
 
 // checkIndexedBlock is checkOnChain for a block that an index covers. coldIndex may be nil.
@@ -171,7 +260,7 @@ func (c *coldHistory) checkIndexedBlock(
 		isOfThisChain = len(slots) > 0
 	}
 	if !isOfThisChain {
-		return fmt.Errorf("%w: no index shows that block %d of the storage is final", chainview.ErrUnavailable, slot.Block)
+		return fmt.Errorf("block %d of the storage: %w", slot.Block, errNotIndexed)
 	}
 	err := c.checkFinal(ctx, block)
 	if errors.Is(err, errOtherParent) {
@@ -222,5 +311,9 @@ func (c *coldHistory) findBlockHash(
 	} else if err != nil {
 		return common.Hash{}, false, err
 	}
-	return block.Seal.Seal().BlockHash, true, c.checkOnChain(ctx, block)
+	err = c.checkOnChain(ctx, block)
+	if errors.Is(err, errLostLink) {
+		return common.Hash{}, false, nil
+	}
+	return block.Seal.Seal().BlockHash, true, err
 }

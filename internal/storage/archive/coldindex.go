@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -21,6 +22,9 @@ import (
 
 // maxListedBlocks is one page of a listing.
 const maxListedBlocks = 1000
+
+// unlinkedRetryPeriod is the pause before the objects that were not linked to the chain are read again.
+const unlinkedRetryPeriod = time.Minute
 
 // getIndexedCoverage returns the blocks that the cold index has, or had before the start. c may be nil.
 func (c *coldHistory) getIndexedCoverage() history.Coverage {
@@ -92,31 +96,69 @@ func (c *coldHistory) mergeFiles(ctx context.Context, lane history.MergeLane) er
 	return nil
 }
 
+// listUnindexedBlocks returns the expired blocks that no index has, or only the pruned index although they have an
+// object. That index lacks their voids and most of their addresses.
+func (c *coldHistory) listUnindexedBlocks() history.Coverage {
+	restored := c.listSeenBlocks().Subtract(c.listMissingBlocks()).Intersect(c.prunedIndex.GetCoverage())
+	// The retention moves a block through these three in this order, so none is missed.
+	indexed := c.blocks.GetCoverage().Merge(c.index.GetCoverage()).Merge(c.getIndexedCoverage())
+	indexed = indexed.Merge(c.prunedIndex.GetCoverage().Subtract(restored))
+	return history.Coverage{{First: 1, Last: c.GetCompleteFloor() - 1}}.Subtract(indexed)
+}
+
+// listPeersBlocks returns the blocks that the peers in reach store. isConclusive is set if no other peer can hold the
+// only copy of a block: a peer with a complete history has each block, or has read its object back.
+func (c *coldHistory) listPeersBlocks(ctx context.Context) (stored history.Coverage, isConclusive bool) {
+	if c.options.Remote == nil {
+		return nil, true
+	}
+	inventories, err := c.options.Remote.ListInventories(ctx)
+	if err != nil {
+		var askedCtx context.Context
+		_, askedCtx, err = c.options.Remote.ListSufficientStatuses(ctx, c.options.Genesis.Members().BlockingSize())
+		if err == nil {
+			inventories, err = c.options.Remote.ListInventories(askedCtx)
+		}
+	}
+	return mergeStoredBlocks(inventories), err == nil
+}
+
 // indexStoredBlocks is the task that indexes the expired blocks which no index has, newest first.
 func (c *coldHistory) indexStoredBlocks(ctx context.Context) (failures error) {
 	if c.coldIndex.Load() == nil {
 		return nil
 	}
-	gaps := history.Coverage{{First: 1, Last: c.GetCompleteFloor() - 1}}.Subtract(c.getIndexableCoverage())
+	gaps := c.listUnindexedBlocks()
 	if len(gaps) == 0 {
 		return nil
 	}
-	// A peer deletes a block only after its upload, so the peers are asked before the storage.
-	var offered history.Coverage
-	var peersErr error
-	if c.options.Remote != nil {
-		inventories, err := c.options.Remote.ListInventories(ctx)
-		offered = mergeStoredBlocks(inventories)
-		peersErr = err
+	// A block that has returned, or a peer that has, may link the blocks before it.
+	if time.Since(c.unlinkedResetAt) >= unlinkedRetryPeriod {
+		c.unlinked.set(nil)
 	}
+	if len(c.unlinked.get()) == 0 {
+		defer func() { c.unlinkedResetAt = time.Now() }()
+	}
+	// A peer deletes a block only after its upload, so the peers are asked before the storage.
+	offered, isConclusive := c.listPeersBlocks(ctx)
 	var absent history.Coverage
 	for _, gap := range slices.Backward(gaps) {
 		missing, err := c.indexGap(ctx, gap)
 		absent = absent.Merge(missing)
 		failures = errors.Join(failures, err)
 	}
-	if peersErr == nil {
-		c.absent.set(absent.Subtract(offered))
+	if errors.Is(failures, history.ErrUnreachable) {
+		return failures
+	}
+	previous := c.listPreviousBlocks(ctx, absent)
+	c.seen.add(previous)
+	c.lost.add(previous.Subtract(c.corrupt.get()))
+	obtainable := absent.Intersect(offered.Merge(previous))
+	if len(obtainable) > 0 {
+		c.unlinked.set(nil)
+	}
+	if isConclusive {
+		c.absent.set(absent.Subtract(obtainable).Merge(c.unlinked.get()))
 	}
 	failures = errors.Join(failures, c.uploadFromPeers(ctx, absent.Intersect(offered)))
 	if len(absent) > 0 {
@@ -160,12 +202,7 @@ func (c *coldHistory) uploadFromPeer(ctx context.Context, single history.Range) 
 	if err := c.checkOnChain(ctx, block); err != nil {
 		return err
 	}
-	// A peer may have uploaded it meanwhile, with more proofs.
-	_, err = c.storage.ReadBlock(ctx, single.First, c.verifier)
-	if !errors.Is(err, coldstore.ErrAbsent) && !errors.Is(err, coldstore.ErrCorrupt) {
-		return err
-	}
-	return c.storage.PutParsedBlock(ctx, block)
+	return c.storage.RestoreBlock(ctx, block, c.verifier)
 }
 
 // mergeStoredBlocks includes the expired blocks, which the peers will upload.
@@ -184,7 +221,7 @@ func (c *coldHistory) listObtainableBlocks(ctx context.Context, inventories []*a
 	retained := history.Coverage{{First: c.getRetentionFloor(), Last: c.state.Height.Load()}}
 	missing := retained.Subtract(obtainable.Merge(c.blocks.GetCoverage()))
 	for _, gap := range missing {
-		stored, err := c.listStoredBlocks(ctx, gap)
+		stored, err := listStoredBlocks(ctx, c.storage, gap)
 		if err != nil {
 			return obtainable.Merge(missing)
 		}
@@ -194,9 +231,11 @@ func (c *coldHistory) listObtainableBlocks(ctx context.Context, inventories []*a
 }
 
 // listStoredBlocks returns those of blocks that have an object.
-func (c *coldHistory) listStoredBlocks(ctx context.Context, blocks history.Range) (stored history.Coverage, _ error) {
+func listStoredBlocks(
+	ctx context.Context, storage *coldstore.Store, blocks history.Range,
+) (stored history.Coverage, _ error) {
 	for next := blocks.First; next <= blocks.Last; {
-		listed, err := c.storage.ListBlocks(ctx, next, maxListedBlocks)
+		listed, err := storage.ListBlocks(ctx, next, maxListedBlocks)
 		if err != nil {
 			return nil, err
 		} else if len(listed) == 0 {
@@ -208,22 +247,30 @@ func (c *coldHistory) listStoredBlocks(ctx context.Context, blocks history.Range
 	return stored.Intersect(history.Coverage{blocks}), nil
 }
 
-// indexGap returns the blocks of gap whose object is absent or corrupt.
+// indexGap returns the blocks of gap whose object is absent or corrupt. It adds to unlinked.
 func (c *coldHistory) indexGap(ctx context.Context, gap history.Range) (missing history.Coverage, _ error) {
-	stored, err := c.listStoredBlocks(ctx, gap)
+	stored, err := listStoredBlocks(ctx, c.storage, gap)
 	if err != nil {
 		return nil, err
 	}
 	missing = history.Coverage{gap}.Subtract(stored)
-	for _, blocks := range slices.Backward(stored) {
+	c.lost.add(missing.Intersect(c.listSeenBlocks()))
+	for _, blocks := range slices.Backward(stored.Subtract(c.unlinked.get())) {
 		for blocks.First <= blocks.Last {
 			next, err := c.indexBackward(ctx, blocks)
-			if err == nil {
-				break
-			} else if !errors.Is(err, coldstore.ErrAbsent) && !errors.Is(err, coldstore.ErrCorrupt) {
+			switch {
+			case err == nil:
+				next = blocks.First
+			case errors.Is(err, errLostLink):
+				c.unlinked.add(selectBlock(next))
+			case errors.Is(err, coldstore.ErrCorrupt):
+				c.corrupt.add(selectBlock(next))
+				missing = missing.Merge(selectBlock(next))
+			case errors.Is(err, coldstore.ErrAbsent):
+				missing = missing.Merge(selectBlock(next))
+			default:
 				return missing, err
 			}
-			missing = missing.Merge(history.Coverage{{First: next, Last: next}})
 			blocks.Last = next - 1
 		}
 	}

@@ -42,15 +42,19 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 			return nil, err
 		}
 		isAwaited := !c.getIndexableCoverage().Merge(c.absent.get()).Covers(number, number)
-		wasChecked := c.checked.get().Covers(number, number)
+		wasSeen := c.listSeenBlocks().Covers(number, number)
 		block, err := c.storage.ReadBlock(c.ctx, number, c.verifier)
 		switch {
-		case errors.Is(err, coldstore.ErrAbsent) && wasChecked:
+		case errors.Is(err, coldstore.ErrAbsent) && wasSeen:
+			c.lost.add(selectBlock(number))
 			return nil, c.storage.ReportCorruption(fmt.Errorf("block %d is lost", number))
 		case errors.Is(err, coldstore.ErrAbsent) && isAwaited:
 			return nil, fmt.Errorf("%w: block %d is not in the object storage yet", chainview.ErrUnavailable, number)
 		case errors.Is(err, coldstore.ErrAbsent):
 			return nil, fmt.Errorf("%w: block %d is not in the object storage", chainview.ErrPruned, number)
+		case errors.Is(err, coldstore.ErrCorrupt):
+			c.corrupt.add(selectBlock(number))
+			return nil, err
 		case err != nil:
 			return nil, err
 		}

@@ -62,7 +62,9 @@ func (r coldReader) lookUp(key history.Key, from chain.Slot, last uint64, limit 
 // checkCovered returns the part of blocks that coverage lacks. It fails unless all of that was pruned for good.
 func (r coldReader) checkCovered(coverage history.Coverage, blocks history.Range) (pruned history.Coverage, _ error) {
 	pruned = history.Coverage{blocks}.Subtract(coverage)
-	if gaps := pruned.Subtract(r.cold.prunedIndex.GetCoverage().Merge(r.cold.absent.get())); len(gaps) > 0 {
+	// A block that the storage has lost is not pruned, and the operator may restore it.
+	neverStored := r.cold.absent.get().Subtract(r.cold.listSeenBlocks())
+	if gaps := pruned.Subtract(r.cold.prunedIndex.GetCoverage().Merge(neverStored)); len(gaps) > 0 {
 		return nil, fmt.Errorf(
 			"%w: blocks %d to %d are not indexed",
 			chainview.ErrUnavailable,

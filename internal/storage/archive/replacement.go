@@ -123,6 +123,9 @@ func (s *Store) copyProofs(ctx context.Context) error {
 	if err := s.copyProofsThrough(ctx, target); err != nil || target > height+maxCaughtUpLagBlocks {
 		return err
 	}
+	if err := s.cold.checkExpiredProofsAreUploaded(ctx); err != nil {
+		return err
+	}
 	progress.mu.Lock()
 	defer progress.mu.Unlock()
 	if progress.firstFailedBlock > 0 {

@@ -69,7 +69,10 @@ func (s *Store) CountCertificates(first, last uint64) (*[]archiveapi.Certificate
 	counts := make([]archiveapi.CertificateCount, last-first+1)
 	for offset := range counts {
 		// A block that is pruned or unreadable has no certificate to offer.
-		held, _, _ := s.readCertificates(first + uint64(offset))
+		held, _, err := s.readCertificates(first + uint64(offset))
+		if err != nil {
+			held = s.cold.readPendingCertificates(first + uint64(offset))
+		}
 		counts[offset] = archiveapi.CertificateCount{AttachedPaymentCount: held.GetAttachedCount(), DetachedCount: uint32(len(held.Detached))}
 	}
 	return &counts, nil

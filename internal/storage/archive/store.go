@@ -67,6 +67,8 @@ type Options struct {
 	minSnapshotCost, minFastForwardCost int64
 	// These replace their defaults in tests.
 	scrubPause, inventoryPeriod, sealDelay, snapshotCheckPeriod time.Duration
+	// storageScrubPause replaces its default in tests.
+	storageScrubPause time.Duration
 	// disk is the zero value, except in the simulation.
 	disk diskio.Disk
 }

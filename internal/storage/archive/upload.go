@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 )
 
 const (
@@ -26,8 +27,10 @@ const (
 	// A round handles maxRoundBlocks, and maxConcurrentUploads of them at a time.
 	maxRoundBlocks       = 64
 	maxConcurrentUploads = 8
-	// maxComparedBytes bounds the memory of the objects that are read back at one time.
+	// maxComparedBytes bounds the memory of the objects that are read back at one time, and that of new objects.
 	maxComparedBytes = 256 << 20
+	// maxUploadAttempts lets each producer win once against this one.
+	maxUploadAttempts = 5
 	// uploadSavePeriod is the least time between two writes of the progress to the manifest.
 	uploadSavePeriod = 10 * time.Second
 )
@@ -83,9 +86,9 @@ func (c *coldHistory) getWindowFloor() uint64 {
 	return height - min(height, c.storage.CountWindowBlocks()) + 1
 }
 
-// listPendingBlocks returns the stored blocks that are not known to be uploaded.
+// listPendingBlocks returns the stored blocks that are not known to be uploaded with their certificates.
 func (c *coldHistory) listPendingBlocks() history.Coverage {
-	return c.blocks.GetCoverage().Subtract(c.uploaded.get().Merge(c.checked.get()))
+	return c.blocks.GetCoverage().Subtract(c.uploaded.get().Merge(c.checked.get()).Subtract(c.amended.list()))
 }
 
 // uploadNewBlocks takes the newest blocks first, so that a backlog does not delay them.
@@ -99,9 +102,13 @@ func (c *coldHistory) uploadNewBlocks(ctx context.Context) error {
 		}
 		storedAt[number] = cmp.Or(c.storedAt[number], time.Now())
 		delay := proofWaitTimeout
-		if !c.isOwnTurn(number) {
+		switch {
+		case number < c.getRetentionFloor():
+			// A new disk copies no proof of an expired block from this one.
+			delay = 0
+		case !c.isOwnTurn(number):
 			delay += standInDelay
-		} else if c.tail.Read(number).IsComplete() {
+		case c.tail.Read(number).IsComplete():
 			delay = 0
 		}
 		if time.Since(storedAt[number]) >= delay && len(due) < maxRoundBlocks {
@@ -115,7 +122,7 @@ func (c *coldHistory) uploadNewBlocks(ctx context.Context) error {
 func (c *coldHistory) checkOlderBlocks(ctx context.Context) error {
 	for {
 		older := c.blocks.GetCoverage().Intersect(history.Coverage{{Last: c.getWindowFloor() - 1}})
-		numbers := listFirstBlocks(older.Subtract(c.checked.get()))
+		numbers := listFirstBlocks(older.Subtract(c.checked.get().Subtract(c.amended.list())))
 		if len(numbers) == 0 {
 			return nil
 		}
@@ -131,7 +138,8 @@ func (c *coldHistory) checkOlderBlocks(ctx context.Context) error {
 }
 
 func (c *coldHistory) listUnverifiedBlocks(floor uint64) history.Coverage {
-	return c.blocks.GetCoverage().Intersect(history.Coverage{{Last: floor - 1}}).Subtract(c.verified.get())
+	verified := c.verified.get().Subtract(c.amended.list())
+	return c.blocks.GetCoverage().Intersect(history.Coverage{{Last: floor - 1}}).Subtract(verified)
 }
 
 func (c *coldHistory) verifyExpiredBlocks(ctx context.Context) error {
@@ -159,37 +167,60 @@ func (c *coldHistory) limitToVerified(floor uint64) uint64 {
 	return floor
 }
 
-// ensureStored makes the storage hold a stored block. If readsBack is set, it succeeds only after a read of the whole
-// object, which has all proofs that this producer has. Otherwise a matching header or an upload suffices.
-func (c *coldHistory) ensureStored(ctx context.Context, number uint64, readsBack bool) error {
+// ensureStored makes the storage hold a stored block with all proofs that this producer has. If readsBack is set, it
+// succeeds only after a read of the whole object. Otherwise a read of its proofs or an upload suffices.
+func (c *coldHistory) ensureStored(ctx context.Context, number uint64, readsBack bool) (err error) {
+	revision := c.amended.getRevision(number)
+	for range maxUploadAttempts {
+		err = c.compareAndUpload(ctx, number, readsBack)
+		if !errors.Is(err, coldstore.ErrChanged) {
+			break
+		}
+	}
+	if err == nil {
+		c.amended.remove(number, revision)
+	}
+	return err
+}
+
+// compareAndUpload is one attempt of ensureStored. Each upload is conditional, so it overwrites no proof of a peer.
+func (c *coldHistory) compareAndUpload(ctx context.Context, number uint64, readsBack bool) error {
 	hash, err := c.blocks.ReadBlockHash(number)
 	if err != nil {
 		return err
 	}
-	isAbsent := false
-	if !readsBack {
-		isStored, err := c.storage.HasBlock(ctx, number, hash)
-		isAbsent = errors.Is(err, coldstore.ErrAbsent)
-		if isStored || err != nil && !isAbsent {
-			return err
-		}
-	}
 	own, err := c.planSegment(history.Range{First: number, Last: number}, nil)
 	if err != nil {
 		return err
-	} else if isAbsent {
-		return c.storage.PutBlock(ctx, own)
 	}
 	weight := min(own.ByteCount, maxComparedBytes)
+	if !readsBack {
+		stored, err := c.storage.ReadProofs(ctx, own)
+		if errors.Is(err, coldstore.ErrAbsent) {
+			if err := c.uploadMemory.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			defer c.uploadMemory.Release(weight)
+			return c.storage.PutBlock(ctx, own, objectstore.AbsentVersion)
+		}
+		if err != nil || stored.Finality.Block.Hash == hash && c.includesProofs(stored, own) {
+			return err
+		}
+	}
 	if err := c.comparedMemory.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer c.comparedMemory.Release(weight)
+	// The version is read first, so the upload fails if the object is no longer the one that was compared.
+	version, err := c.storage.GetBlockVersion(ctx, number)
+	if err != nil {
+		return err
+	}
 	replacement, err := c.planReplacement(ctx, own, hash)
 	if replacement == nil {
 		return err
 	}
-	if err := c.storage.PutBlock(ctx, replacement); err != nil {
+	if err := c.storage.PutBlock(ctx, replacement, version); err != nil {
 		return err
 	}
 	replacement, err = c.planReplacement(ctx, own, hash)
@@ -197,6 +228,17 @@ func (c *coldHistory) ensureStored(ctx context.Context, number uint64, readsBack
 		return fmt.Errorf("the object of block %d differs from what was just uploaded", number)
 	}
 	return err
+}
+
+// includesProofs reports whether stored has each proof of own that a reader would accept.
+func (c *coldHistory) includesProofs(stored history.BlockProofs, own *history.SegmentCopy) bool {
+	required := own.Proofs[0]
+	if !required.Finality.IsComplete() {
+		required.Finality = chain.FinalityCertificate{}
+	}
+	required.Certificates = required.Certificates.Subtract(stored.Certificates)
+	required.Certificates = coldstore.OmitForgedCertificates(required.Certificates, c.verifier)
+	return stored.Includes(required)
 }
 
 // planReplacement reads the object of own, and returns what must replace it, or nil.
@@ -223,12 +265,7 @@ func (c *coldHistory) planReplacement(
 			return nil, err
 		}
 		return own, nil
-	}
-	required := own.Proofs[0]
-	if !required.Finality.IsComplete() {
-		required.Finality = chain.FinalityCertificate{}
-	}
-	if stored.Proofs.Includes(required) {
+	case c.includesProofs(stored.Proofs, own):
 		return nil, nil
 	}
 	return c.planSegment(own.Blocks, &stored.Proofs)

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 )
 
@@ -53,4 +56,50 @@ func (c *coldHistory) isSnapshotDue(seal *chain.Entry, stored []coldstore.Snapsh
 	due := stored[0]
 	due.Height += uint64(period / c.options.Genesis.Interval())
 	return due.Compare(coldstore.SnapshotID{Generation: chain.GetGeneration(seal.Epoch), Height: seal.Block}) <= 0
+}
+
+// scrubSnapshots reads the opening balances and the newest snapshot, and replaces one that is corrupt. It deletes
+// nothing.
+func (c *coldHistory) scrubSnapshots(ctx context.Context) (failures error) {
+	stored, err := c.storage.ListSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	limiter := diskio.NewByteLimiter(storageScrubBytesPerSecond)
+	for index, id := range stored {
+		if index > 0 && id.Height > 0 {
+			continue
+		}
+		err := c.storage.ReadSnapshot(ctx, id, func(object io.Reader) error {
+			err := ledger.VerifySnapshot(diskio.LimitReader(ctx, object, limiter), c.options.Genesis)
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		})
+		if errors.Is(err, coldstore.ErrCorrupt) {
+			c.options.Logger.Error("uploading a snapshot again", "error", err)
+			err = c.replaceSnapshot(ctx, id)
+		}
+		if !errors.Is(err, coldstore.ErrAbsent) {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
+}
+
+// replaceSnapshot uploads the local snapshot that takes the part of corrupt.
+func (c *coldHistory) replaceSnapshot(ctx context.Context, corrupt coldstore.SnapshotID) error {
+	path := c.options.GenesisAccountsFile
+	if corrupt.Height > 0 {
+		seal, err := c.state.ReadSnapshotSeal()
+		if err != nil {
+			return err
+		}
+		if c.listPendingBlocks().Covers(seal.Block, seal.Block) {
+			return fmt.Errorf("block %d of the newest snapshot is not uploaded yet", seal.Block)
+		}
+		path = c.state.GetSnapshotPath(seal.Block)
+	}
+	return c.storage.PutSnapshot(ctx, path, func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) })
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path"
+	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 )
@@ -31,42 +31,53 @@ func (s *Store) getBlockKey(number uint64) string {
 // CountWindowBlocks returns the number of blocks in UploadWindow.
 func (s *Store) CountWindowBlocks() uint64 { return uint64(UploadWindow/s.genesis.Interval()) + 1 }
 
-// PutBlock stores a segment of one block.
-func (s *Store) PutBlock(ctx context.Context, segment *history.SegmentCopy) error {
-	upload := objectstore.Upload{ByteCount: segment.ByteCount, Write: segment.Write}
+// GetBlockVersion returns the version of the object of a block, for a conditional upload.
+func (s *Store) GetBlockVersion(ctx context.Context, number uint64) (objectstore.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	version, err := s.bucket.GetVersion(ctx, s.getBlockKey(number))
+	return version, s.classifyError(err)
+}
+
+// PutBlock stores a segment of one block. It fails with ErrChanged unless the object has the expected version.
+func (s *Store) PutBlock(ctx context.Context, segment *history.SegmentCopy, expected objectstore.Version) error {
+	upload := objectstore.Upload{ByteCount: segment.ByteCount, Write: segment.Write, ExpectedVersion: expected}
 	return s.put(ctx, s.getBlockKey(segment.Blocks.First), upload)
 }
 
 // KeepReplaced stores a copy of a block that a recovery has replaced, which nothing reads.
 func (s *Store) KeepReplaced(ctx context.Context, block *history.SingleBlock) error {
 	name := fmt.Sprintf("%012d-%x%s", block.Seal.Block, block.Seal.Seal().BlockHash, history.SegmentSuffix)
-	return s.putContents(ctx, path.Join(s.root, "replaced", name), block)
+	return s.putContents(ctx, path.Join(s.root, "replaced", name), block.Contents, "")
 }
 
-// PutParsedBlock is PutBlock for a result of ParseBlock.
-func (s *Store) PutParsedBlock(ctx context.Context, block *history.SingleBlock) error {
-	return s.putContents(ctx, s.getBlockKey(block.Seal.Block), block)
-}
-
-func (s *Store) putContents(ctx context.Context, key string, block *history.SingleBlock) error {
-	return s.put(ctx, key, objectstore.Upload{
-		ByteCount: int64(len(block.Contents)),
-		Write: func(output io.Writer) error {
-			_, err := output.Write(block.Contents)
+// RestoreBlock stores a result of ParseBlock, unless the storage has an intact object of that number. A peer may have
+// uploaded that with more proofs.
+func (s *Store) RestoreBlock(ctx context.Context, block *history.SingleBlock, verifier *chain.Verifier) error {
+	number := block.Seal.Block
+	version, err := s.GetBlockVersion(ctx, number)
+	if err != nil {
+		return err
+	}
+	if version != objectstore.AbsentVersion {
+		if _, err := s.ReadBlock(ctx, number, verifier); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrCorrupt) {
 			return err
-		},
-	})
+		}
+	}
+	return s.putContents(ctx, s.getBlockKey(number), block.Contents, version)
 }
 
-// HasBlock reads only the header of an object, and reports whether that is intact and names the block with hash.
-func (s *Store) HasBlock(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
-	header, err := s.read(ctx, s.getBlockKey(number), 0, history.SegmentHeaderBytes, history.SegmentHeaderBytes)
-	stored, isIntact := history.ParseFirstBlockHash(header)
-	return isIntact && stored == hash, err
+// ReadProofs reads only the proofs of the object that holds the block of own. It checks no signature. The result is
+// empty if the object is corrupt there, or holds a block of another size.
+func (s *Store) ReadProofs(ctx context.Context, own *history.SegmentCopy) (history.BlockProofs, error) {
+	number := own.Blocks.First
+	contents, err := s.read(ctx, s.getBlockKey(number), own.GetProofsOffset(), 0, history.MaxSegmentBytes)
+	proofs, _ := history.ParseProofs(contents, number)
+	return proofs, err
 }
 
 // ReadBlock checks every checksum and hash link of a block. Unless verifier is nil, a quorum's finality signatures, or
-// else the signature of the seal, must be valid too.
+// else the signature of the seal, must be valid too, and the result lacks each certificate that is not.
 func (s *Store) ReadBlock(ctx context.Context, number uint64, verifier *chain.Verifier) (*history.SingleBlock, error) {
 	contents, err := s.read(ctx, s.getBlockKey(number), 0, 0, history.MaxSegmentBytes)
 	if err != nil {
@@ -90,7 +101,24 @@ func ParseBlock(contents []byte, number uint64, verifier *chain.Verifier) (*hist
 	if !block.Proofs.Finality.IsComplete() && !verifier.VerifyEntry(block.Seal) {
 		return nil, errors.New("it has no valid signature")
 	}
+	block.Proofs.Certificates = OmitForgedCertificates(block.Proofs.Certificates, verifier)
 	return block, nil
+}
+
+// OmitForgedCertificates returns those of certificates whose signatures are valid.
+func OmitForgedCertificates(certificates chain.BlockCertificates, verifier *chain.Verifier) chain.BlockCertificates {
+	if certificates.IsEmpty() {
+		return certificates
+	}
+	authenticator := linkauth.New(wire.RoleProducer, verifier)
+	if certificates.Attached != nil && authenticator.IsForged(certificates.Attached) {
+		certificates.Attached = nil
+	}
+	isForged := func(detached *chain.DetachedCertificate) bool {
+		return authenticator.IsForged(detached.Certificate) || !detached.IsConsistent()
+	}
+	certificates.Detached = slices.DeleteFunc(slices.Clone(certificates.Detached), isForged)
+	return certificates
 }
 
 // ListBlocks returns the first blocks from first on that have an object, up to maxCount.

@@ -29,11 +29,16 @@ const (
 	minBytesPerSecond = 1 << 20
 	// blocksPerDirectory bounds the entries of a directory on a file system.
 	blocksPerDirectory = 10_000
+	// maxUploadAge exceeds the timeout of every upload of up to 80 GiB. A larger one starts again if it is that slow.
+	maxUploadAge = 24 * time.Hour
+	sweepTimeout = time.Hour
 )
 
 var (
 	// ErrAbsent reports that the storage has answered, and lacks the object.
 	ErrAbsent = objectstore.ErrNotFound
+	// ErrChanged reports that a conditional upload has lost against another writer.
+	ErrChanged = objectstore.ErrChanged
 	// ErrCorrupt reports an object that has failed its verification.
 	ErrCorrupt = errors.New("the object storage holds a corrupt object")
 )
@@ -44,7 +49,7 @@ type Store struct {
 	genesis *chain.Genesis
 	// root starts every key, so that chains can share a URL.
 	root                       string
-	id                         common.Hash
+	url                        string
 	failureCount, corruptCount atomic.Uint64
 }
 
@@ -55,7 +60,7 @@ func Open(rawURL string, genesis *chain.Genesis) (*Store, error) {
 		return nil, err
 	}
 	opened := New(bucket, genesis)
-	opened.id = chain.ComputeKeccak([]byte(rawURL))
+	opened.url = rawURL
 	return opened, nil
 }
 
@@ -66,7 +71,10 @@ func New(bucket objectstore.Bucket, genesis *chain.Genesis) *Store {
 }
 
 // GetID returns a value that changes with the URL.
-func (s *Store) GetID() common.Hash { return s.id }
+func (s *Store) GetID() common.Hash { return chain.ComputeKeccak([]byte(s.url)) }
+
+// GetURL returns the argument of Open, which holds no secret. It is empty after New.
+func (s *Store) GetURL() string { return s.url }
 
 // CountFailures returns the number of requests that have failed or timed out.
 func (s *Store) CountFailures() uint64 { return s.failureCount.Load() }
@@ -82,7 +90,7 @@ func (s *Store) ReportCorruption(cause error) error {
 
 // classifyError makes each failure of a request wrap history.ErrUnreachable, and no error of a file.
 func (s *Store) classifyError(err error) error {
-	if err == nil || errors.Is(err, ErrAbsent) {
+	if err == nil || errors.Is(err, ErrAbsent) || errors.Is(err, ErrChanged) {
 		return err
 	}
 	s.failureCount.Add(1)
@@ -192,4 +200,23 @@ func (s *Store) delete(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.classifyError(s.bucket.Delete(ctx, key))
+}
+
+// putContents is put for an object in memory.
+func (s *Store) putContents(ctx context.Context, key string, contents []byte, expected objectstore.Version) error {
+	return s.put(ctx, key, objectstore.Upload{
+		ByteCount: int64(len(contents)), ExpectedVersion: expected,
+		Write: func(output io.Writer) error {
+			_, err := output.Write(contents)
+			return err
+		},
+	})
+}
+
+// DeleteAbandonedUploads frees what the uploads of crashed producers have left. Its failure does not count as one of
+// the storage, because it needs permissions that nothing else does.
+func (s *Store) DeleteAbandonedUploads(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	return s.bucket.DeleteAbandonedUploads(ctx, s.root, time.Now().Add(-maxUploadAge))
 }

@@ -10,17 +10,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// SegmentHeaderBytes is the part of a segment that ParseFirstBlockHash needs.
-const SegmentHeaderBytes = blockHeaderBytes
-
-// ParseFirstBlockHash returns the hash in the first header of a segment, if that header is intact.
-func ParseFirstBlockHash(segment []byte) (_ common.Hash, isIntact bool) {
-	if len(segment) < blockHeaderBytes || !isHeaderIntact((*[blockHeaderBytes]byte)(segment)) {
-		return common.Hash{}, false
-	}
-	return common.Hash(segment[20:52]), true
-}
-
 // SingleBlock is a verified segment of one block, in memory. It is immutable.
 type SingleBlock struct {
 	Seal *chain.Entry

@@ -5,11 +5,13 @@ import (
 	"os"
 )
 
-// Device performs the two operations that decide what a power loss leaves.
+// Device performs the two operations that decide what a power loss leaves, and may fail reads.
 type Device interface {
 	WriteAt(file *os.File, data []byte, offset int64) error
 	// Sync makes the contents of a file, or the entries of a directory, durable.
 	Sync(file *os.File) error
+	// CheckRead returns the error of a read of byteCount bytes at offset, or nil to let it proceed.
+	CheckRead(file *os.File, offset int64, byteCount int) error
 }
 
 // Disk writes files through a Device, so that a simulation can fail and lose writes. The zero value uses the operating

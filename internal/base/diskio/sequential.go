@@ -2,6 +2,7 @@ package diskio
 
 import (
 	"io"
+	"math"
 	"os"
 	"sync"
 )
@@ -90,4 +91,19 @@ func (f *readAheadFile) Close() error {
 		f.reads[index].done.Wait()
 	}
 	return f.file.Close()
+}
+
+// OpenSequential is described at the function of that name.
+func (d Disk) OpenSequential(path string) (io.ReadCloser, error) {
+	if d.Device == nil {
+		return OpenSequential(path)
+	}
+	file, err := d.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, 0, math.MaxInt64), file}, nil
 }

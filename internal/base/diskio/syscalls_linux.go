@@ -61,9 +61,13 @@ var unreadableErrnos = []syscall.Errno{
 	syscall.EBADMSG, syscall.EUCLEAN,
 }
 
+// fallocate is replaced in tests.
+var fallocate = unix.Fallocate
+
 // Allocate extends file to size bytes that read as zeros and have their space reserved, without writing them.
 func Allocate(file *os.File, size int64) error {
-	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), 0, 0, size))
+	err := retryOnInterrupt(func() error { return fallocate(int(file.Fd()), 0, 0, size) })
+	return os.NewSyscallError("fallocate", err)
 }
 
 // isOpenElsewhere reports whether any process has opened or mapped file separately. The kernel grants a write lease only

@@ -3,6 +3,7 @@ package diskio
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
@@ -42,9 +43,12 @@ func NewVariablePacer(getBytesPerSecond func() int, dutyCycle float64) Pacer {
 type UncachedFile struct {
 	// Size is the size of the file when it was opened.
 	Size int64
+	// Failure is the error of the first failed read, which was at FailedOffset. It wraps ErrReadFailed.
+	Failure      error
+	FailedOffset int64
 
 	ctx  context.Context
-	file *os.File
+	file *File
 	pace Pacer
 	// chunk holds the bytes from chunkOffset on. Its capacity is ChunkBytes.
 	chunk       []byte
@@ -53,6 +57,11 @@ type UncachedFile struct {
 
 // OpenUncached opens the file at path. pace may be nil. A read fails with the cause of ctx once that has ended.
 func OpenUncached(ctx context.Context, path string, pace Pacer) (*UncachedFile, error) {
+	return Disk{}.OpenUncached(ctx, path, pace)
+}
+
+// OpenUncached is described at the function of that name.
+func (d Disk) OpenUncached(ctx context.Context, path string, pace Pacer) (*UncachedFile, error) {
 	file, err := OpenDirect(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -61,7 +70,9 @@ func OpenUncached(ctx context.Context, path string, pace Pacer) (*UncachedFile, 
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &UncachedFile{Size: info.Size(), ctx: ctx, file: file, pace: pace, chunk: AllocateAligned(ChunkBytes)[:0]}, nil
+	return &UncachedFile{
+		Size: info.Size(), ctx: ctx, file: d.WrapFile(file), pace: pace, chunk: AllocateAligned(ChunkBytes)[:0],
+	}, nil
 }
 
 // ReadAt implements io.ReaderAt.
@@ -100,10 +111,16 @@ func (f *UncachedFile) readChunk(offset int64) error {
 			return err
 		}
 	}
-	if f.chunkOffset+int64(count) <= offset {
-		return err
+	if f.chunkOffset+int64(count) > offset {
+		return context.Cause(f.ctx)
 	}
-	return context.Cause(f.ctx)
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %s has no byte at offset %d of %d", ErrReadFailed, f.file.Name(), offset, f.Size)
+	}
+	if f.Failure == nil {
+		f.Failure, f.FailedOffset = err, offset
+	}
+	return err
 }
 
 // Close closes the file.

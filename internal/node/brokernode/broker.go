@@ -3,7 +3,9 @@ package brokernode
 
 import (
 	"errors"
+	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/broker"
@@ -65,6 +67,7 @@ func Start(p *shell.Process) error {
 			loop.Schedule(func(now monotime.Time) { machine.HandleSalvaged(now, entries) })
 		},
 	}}
+	options.CanSkipUnreadable = newUnreadableRetry(p)
 	var contents *entrystore.Contents
 	store, err := shell.OpenWhenDiskHasSpace(p, func() (store *entrystore.Store, err error) {
 		store, contents, err = entrystore.Open(directory.EntriesPath(), options)
@@ -150,5 +153,19 @@ func publishBrokerStatus(p *shell.Process, status broker.Status) {
 		p.Logger.Info("broker no longer impaired")
 	default:
 		p.Logger.Warn("broker impaired", "reason", status.Impairment)
+	}
+}
+
+// newUnreadableRetry returns an entrystore.Options.CanSkipUnreadable that gives the disk a few seconds. The producers
+// have the entries, and an unreadable segment is kept until the retention has passed it.
+func newUnreadableRetry(p *shell.Process) func(error) (bool, error) {
+	const retryCount, retryInterval = 10, 500 * time.Millisecond
+	failureCount := 0
+	return func(error) (bool, error) {
+		failureCount++
+		if failureCount > retryCount {
+			return true, nil
+		}
+		return false, ctxtime.Sleep(p.Stopping, retryInterval)
 	}
 }

@@ -17,7 +17,11 @@ func Fence(directory *datadir.Directory, request broker.FenceRequest, logger *sl
 	if err := directory.RaiseVersion(); err != nil {
 		return err
 	}
-	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: logger})
+	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{
+		Logger: logger,
+		// The write would replace a state that may be intact, and this disk may be the last witness.
+		CanSkipUnreadable: func(failure error) (bool, error) { return false, failure },
+	})
 	if err != nil {
 		return err
 	}

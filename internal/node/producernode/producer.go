@@ -182,7 +182,9 @@ func (s *sealer) restore() error {
 		return err
 	}
 	s.Closers = append(s.Closers, s.archive.Close)
-	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: s.Logger})
+	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{
+		Logger: s.Logger, CanSkipUnreadable: s.canSkipUnreadableEntries,
+	})
 	if err != nil {
 		return err
 	}

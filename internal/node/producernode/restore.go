@@ -2,9 +2,11 @@ package producernode
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -44,4 +46,17 @@ func (s *sealer) confirmChain() error {
 	err = s.archive.ConfirmChain(s.Stopping)
 	mesh.Close()
 	return errors.Join(err, serving.Wait())
+}
+
+// unreadableRetryInterval is the pause before an unreadable entry store is read again.
+const unreadableRetryInterval = 500 * time.Millisecond
+
+// canSkipUnreadableEntries lets the producer give up the unreadable part of its entry store only if a running peer has
+// each entry that a quorum has stored. Without those peers it could not recover from the loss, and the fault may end.
+func (s *sealer) canSkipUnreadableEntries(failure error) (bool, error) {
+	if s.archive.CountRunningPeers(s.Stopping) >= s.Genesis.Members().BlockingSize() {
+		return true, nil
+	}
+	s.Logger.Error("the entry store is unreadable; waiting for the disk or for the peers", "error", failure)
+	return false, ctxtime.Sleep(s.Stopping, unreadableRetryInterval)
 }

@@ -163,6 +163,8 @@ func (s *Store) checkBackfilled(ctx context.Context, stored history.Coverage, he
 		offered, err := s.listOfferedBlocks(ctx)
 		isLost = stored.Merge(offered).CountMissing(floor, height) == missingCount && (err == nil || stored.Merge(*s.unavailable.Load()).Covers(floor, height))
 	}
+	unreadable := s.blocks.GetUnreadableCoverage().Intersect(history.Coverage{{First: floor, Last: height}})
+	isLost = isLost && len(unreadable) == 0
 	return options.refuseOrWarn(fmt.Errorf("%d retained blocks are corrupt or missing, first the blocks %d to %d, %s", missingCount, gap.First, gap.Last, describeLoss(isLost)), isLost)
 }
 
@@ -174,7 +176,8 @@ func (s *Store) checkPrunedIndexCopied(ctx context.Context, height uint64, optio
 	if !hasGap {
 		return nil
 	}
-	isLost := true
+	pruned := history.Range{First: 1, Last: last}
+	isLost := !s.index.HasUnreadableFile(pruned) && !s.prunedIndex.HasUnreadableFile(pruned)
 	for gap := first; hasGap && isLost && s.options.Remote != nil; gap, hasGap = known.FindGap(gap.Last+1, last) {
 		options.reportProgress()
 		isLost = errors.Is(s.options.Remote.ReadIndex(ctx, gap, func(io.Reader) error { return nil }), chainview.ErrPruned)

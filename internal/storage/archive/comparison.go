@@ -23,6 +23,7 @@ const (
 	comparisonRetryInterval = 100 * time.Millisecond
 	// snapshotArchiveTimeout bounds the wait for a peer to archive the block of a downloaded snapshot.
 	snapshotArchiveTimeout = 3 * time.Second
+	peerCountTimeout       = 3 * time.Second
 )
 
 // ErrOtherChain reports that the final blocks of a data directory contradict those of the running producers.
@@ -141,6 +142,18 @@ func (c peerComparison) checkAgreement() error {
 		return fmt.Errorf("%w: they differ at block %d; move the directory away, and start with an empty one or with a backup of the current chain", ErrOtherChain, c.height)
 	}
 	return nil
+}
+
+// CountRunningPeers returns the number of peers that have restored their state, and answer within peerCountTimeout.
+func (s *Store) CountRunningPeers(ctx context.Context) (peerCount int) {
+	ctx, cancel := context.WithTimeout(ctx, peerCountTimeout)
+	defer cancel()
+	for _, peer := range s.compareWithPeers(ctx, archiveapi.IdentifyBlock(s.genesisSeal)) {
+		if peer.Comparison != nil && peer.IsRunning {
+			peerCount++
+		}
+	}
+	return peerCount
 }
 
 // IsEmpty reports whether the archive has no block after the genesis.

@@ -31,7 +31,7 @@ func (s *Store) getSettledCoverage() history.Coverage {
 // getProofFloor returns the oldest block whose certificates and finality signatures are kept. A stored block keeps them
 // below the retention too, because a longer retention would serve it again.
 func (s *Store) getProofFloor() uint64 {
-	if stored := s.blocks.GetCoverage(); len(stored) > 0 {
+	if stored := s.blocks.GetKeptCoverage(); len(stored) > 0 {
 		return min(stored[0].First, s.getRetentionFloor())
 	}
 	return s.getRetentionFloor()
@@ -54,7 +54,7 @@ func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.
 // findDeletedFloor returns the block after the newest one that an earlier retention has deleted, which may have been shorter
 // than the current one. Such a block is not stored, and is below the recorded floor or in the pruned index.
 func (s *Store) findDeletedFloor() uint64 {
-	stored, deleted := s.blocks.GetCoverage(), s.prunedIndex.GetCoverage()
+	stored, deleted := s.blocks.GetKeptCoverage(), s.prunedIndex.GetCoverage()
 	switch floor := s.manifest.Get().Floor; {
 	case floor > 0:
 		deleted = deleted.Merge(history.Coverage{{Last: floor - 1}})

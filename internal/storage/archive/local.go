@@ -230,8 +230,7 @@ func (s *Store) ExportIndex(body io.Writer, blocks history.Range) error {
 	if errors.Is(err, history.ErrMissing) && s.cold != nil {
 		err = s.cold.exportIndex(body, blocks)
 	}
-	// The index of a stored block will be rebuilt, so it is not lost.
-	if errors.Is(err, history.ErrMissing) && len(s.blocks.GetCoverage().Intersect(history.Coverage{blocks})) == 0 {
+	if errors.Is(err, history.ErrMissing) && !s.mayRegainIndex(blocks) {
 		// Unlike other errors, this one does not make the client suspect the producer.
 		return fmt.Errorf("%w: %w", chainview.ErrPruned, err)
 	}

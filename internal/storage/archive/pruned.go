@@ -62,7 +62,7 @@ func (s *Store) pruneFiles(ctx context.Context) error {
 	}
 	deletionFloor = s.cold.limitToVerified(deletionFloor)
 	indexed := s.index.GetDurableCoverage().Merge(s.getExpiredIndexCoverage())
-	for _, stored := range s.blocks.GetCoverage() {
+	for _, stored := range s.blocks.GetKeptCoverage() {
 		if gap, hasGap := indexed.FindGap(stored.First, stored.Last); hasGap {
 			deletionFloor = min(deletionFloor, gap.First)
 		}
@@ -143,6 +143,12 @@ func (s *Store) getExpiredIndexCoverage() history.Coverage {
 	return s.prunedIndex.GetCoverage().Merge(s.cold.getIndexedCoverage())
 }
 
+// mayRegainIndex reports whether any of blocks is stored, or has a block file or an index file that is only unreadable.
+func (s *Store) mayRegainIndex(blocks history.Range) bool {
+	return len(s.blocks.GetKeptCoverage().Intersect(history.Coverage{blocks})) > 0 ||
+		s.index.HasUnreadableFile(blocks) || s.prunedIndex.HasUnreadableFile(blocks)
+}
+
 // copyPrunedIndex downloads the index of the blocks that can be neither read nor fetched.
 // A gap that no peer can fill does not hold up the later ones.
 func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
@@ -158,7 +164,7 @@ func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
 		err := s.options.Remote.ReadIndex(ctx, gap, func(answer io.Reader) error {
 			return s.prunedIndex.Import(ctx, answer, gap)
 		})
-		if errors.Is(err, chainview.ErrPruned) {
+		if errors.Is(err, chainview.ErrPruned) && !s.mayRegainIndex(gap) {
 			lost = append(lost, gap)
 		}
 		if err != nil {

@@ -102,6 +102,13 @@ func (e StoredEntries) findFinalSeal() *chain.Entry {
 	return nil
 }
 
+// reachesBackTo reports whether the entries include seal or a child of it.
+func (e StoredEntries) reachesBackTo(seal *chain.Entry) bool {
+	return slices.ContainsFunc(e.Entries, func(entry *chain.Entry) bool {
+		return entry.Hash == seal.Hash || entry.Parent == seal.Hash
+	})
+}
+
 // findTip returns the position of highest rank among the quorum entries after Final, or zero.
 func (e StoredEntries) findTip() (tip chain.Position) {
 	for _, entry := range e.Entries {

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -72,14 +71,11 @@ func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) e
 func InspectNewestSeal(directory string, genesis *chain.Genesis, logger *slog.Logger) (chain.Position, error) {
 	var newest chain.Position
 	for _, path := range statefiles.ListSnapshotPaths(directory) {
-		file, err := os.Open(path)
+		seal, err := statefiles.InspectSnapshotSeal(diskio.Disk{}, path, genesis)
 		if err != nil {
 			return newest, err
 		}
-		if seal, err := ledger.ReadSnapshotSeal(file, genesis); err == nil {
-			newest = chain.MaxPosition(newest, seal.Position())
-		}
-		_ = file.Close()
+		newest = chain.MaxPosition(newest, seal)
 	}
 	blocks, err := history.InspectBlocks(filepath.Join(directory, datadir.BlocksName), logger)
 	if err != nil {
@@ -88,12 +84,14 @@ func InspectNewestSeal(directory string, genesis *chain.Genesis, logger *slog.Lo
 	// A failed read removes a corrupt block from the coverage.
 	for blocks.GetCoverage().GetHeight() > newest.Block {
 		seal, err := blocks.ReadSeal(blocks.GetCoverage().GetHeight())
-		if !errors.Is(err, history.ErrMissing) {
-			if err == nil {
-				newest = seal.Position()
-			}
+		if err == nil {
+			newest = seal.Position()
+		} else if !errors.Is(err, history.ErrMissing) {
 			return newest, err
 		}
+	}
+	if blocks.GetUnreadableCoverage().GetHeight() > newest.Block {
+		return newest, fmt.Errorf("the blocks after %d in %s: %w", newest.Block, directory, diskio.ErrReadFailed)
 	}
 	return newest, nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -62,6 +63,12 @@ func (s *Store) listScrubChecks(source archiveapi.SnapshotSource) []scrub.Check 
 			return 0, s.copyBetterCertificates(ctx, pace)
 		}),
 	}
+}
+
+// recheckFiles is the task that reads the damaged data again for as long as nothing has replaced it.
+func (s *Store) recheckFiles(ctx context.Context) error {
+	expired := s.getExpiredIndexCoverage().Intersect(history.Coverage{{Last: s.getRetentionFloor() - 1}})
+	return errors.Join(s.segments.Recheck(ctx), s.index.Recheck(ctx, expired), s.prunedIndex.Recheck(ctx, nil))
 }
 
 func (s *Store) scrubTail(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {

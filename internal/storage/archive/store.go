@@ -195,6 +195,7 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) error {
 		Logger: options.Logger, Remote: options.Remote, Verifier: verifier, CheckSnapshot: s.checkSnapshot,
 		NeedsSnapshot: options.NeedsSnapshot, HandleDownload: s.copyVoidsBeforeSnapshot, ReadProofs: s.tail.Read,
 		Disk: options.disk, MinSnapshotCost: options.minSnapshotCost, MinFastForwardCost: options.minFastForwardCost,
+		HasEntriesFrom: func(seal *chain.Entry) bool { return s.storedEntries.reachesBackTo(seal) },
 	})
 	if err != nil {
 		return err
@@ -234,7 +235,7 @@ func (s *Store) SetStoredEntries(stored StoredEntries) { s.storedEntries = store
 // It fails with ErrOtherChain if the peers promptly show that the local final chain has been replaced.
 func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
 	stored := s.storedEntries
-	s.storedEntries = StoredEntries{}
+	defer func() { s.storedEntries = StoredEntries{} }()
 	s.beginProofCopy(stored.IsReplaced)
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)
@@ -302,6 +303,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		"pruned index": s.copyPrunedIndex,
 		"proofs":       s.copyProofs,
 		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
+		"recheck":      s.recheckFiles,
 		"seal":         s.sealFiles,
 		"replication":  s.measureReplication,
 		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.state.Height.Load()) },

@@ -75,7 +75,7 @@ func (s *Store) readNewest(numbers []uint64) (*recovery, *lazyLoader, error) {
 func (s *Store) findTail(numbers []uint64) (int, error) {
 	for index, number := range slices.Backward(numbers) {
 		data, err := s.readSegmentFile(number, nil, 2*diskio.PageBytes, nil)
-		if err != nil || data.hasUnreadablePages {
+		if err != nil || data.failure != nil {
 			return -1, err
 		}
 		var start recovery

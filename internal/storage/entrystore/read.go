@@ -20,8 +20,9 @@ type segmentReader interface {
 
 // segmentData is the contents of a segment file. A page that the disk cannot read is zeros.
 type segmentData struct {
-	bytes              []byte
-	hasUnreadablePages bool
+	bytes []byte
+	// failure is the error of a failed read, or nil.
+	failure error
 }
 
 // readSegmentFile returns up to maxBytes of a segment. It reuses buffer, which is an earlier result or nil, if it has
@@ -31,7 +32,7 @@ func (s *Store) readSegmentFile(number uint64, buffer []byte, maxBytes int, limi
 	file, err := diskio.OpenDirect(path, os.O_RDONLY)
 	if diskio.IsUnreadable(err) {
 		s.options.Logger.Error("entry segment is unreadable", "path", path, "error", err)
-		return segmentData{buffer[:0], true}, nil
+		return segmentData{buffer[:0], fmt.Errorf("%w: %w", diskio.ErrReadFailed, err)}, nil
 	} else if err != nil {
 		return segmentData{}, err
 	}
@@ -57,11 +58,11 @@ func (s *Store) readSegmentFile(number uint64, buffer []byte, maxBytes int, limi
 	if diskio.IsUnreadable(err) {
 		s.options.Logger.Error("entry segment has unreadable pages", "path", path, "error", err)
 		readPages(source, buffer, readBytes&^(diskio.PageBytes-1))
-		return segmentData{buffer[:size], true}, nil
+		return segmentData{buffer[:size], fmt.Errorf("%w: %w", diskio.ErrReadFailed, err)}, nil
 	} else if err != nil {
 		return segmentData{}, fmt.Errorf("read %s: %w", path, err)
 	}
-	return segmentData{buffer[:size], false}, nil
+	return segmentData{buffer[:size], nil}, nil
 }
 
 // readPages fills buffer from offset on, one page at a time, so that a bad sector loses only its own page.

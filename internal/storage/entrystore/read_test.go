@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -87,10 +88,12 @@ func checkUnreadablePage(t *testing.T, errno syscall.Errno) {
 				require.Equal(t, !contents.IsPartial, contents.IsDamaged)
 
 				// No later record goes to the bad sector, so the damage ends.
-				store.Trim(2)
-				for range 3 * minSpareCount {
-					waitForSpares(t, store)
-					require.NoError(t, store.Write([]*chain.Entry{newEntry(2, 20)}, nil))
+				for block := uint64(2); block <= 3; block++ {
+					store.Trim(block)
+					for range 3 * minSpareCount {
+						waitForSpares(t, store)
+						require.NoError(t, store.Write([]*chain.Entry{newEntry(block, 20)}, nil))
+					}
 				}
 				waitForSpares(t, store)
 				require.NoError(t, store.Close())
@@ -101,5 +104,59 @@ func checkUnreadablePage(t *testing.T, errno syscall.Errno) {
 				}
 			})
 		}
+	}
+}
+
+// failSegmentReads fails every read of the segments that isUnreadable selects.
+func failSegmentReads(options *Options, isUnreadable func(number uint64) bool) {
+	options.wrapReader = func(number uint64, file segmentReader) segmentReader {
+		if !isUnreadable(number) {
+			return file
+		}
+		return unreadableSegment{}
+	}
+}
+
+type unreadableSegment struct{}
+
+func (unreadableSegment) Read([]byte) (int, error) { return 0, syscall.EIO }
+
+func (unreadableSegment) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestOpenWaitsForTheEndOfReadErrors(t *testing.T) {
+	directory, sequences := writeTenRecords(t)
+	expectedFiles, options := readFiles(t, directory), getTestOptions()
+	var failureCount atomic.Int32
+	failSegmentReads(&options, func(uint64) bool { return failureCount.Load() < 3 })
+	options.CanSkipUnreadable = func(failure error) (bool, error) {
+		require.ErrorIs(t, failure, diskio.ErrReadFailed)
+		require.Equal(t, expectedFiles, readFiles(t, directory))
+		failureCount.Add(1)
+		return false, nil
+	}
+	_, contents := openStore(t, directory, options)
+	require.False(t, contents.IsDamaged)
+	require.Equal(t, sequences, getSequences(contents.Entries))
+}
+
+func TestRecordsOnBothSidesOfATemporaryReadErrorAreKept(t *testing.T) {
+	for firstUnreadable := uint64(1); firstUnreadable <= 3; firstUnreadable++ {
+		directory, sequences := writeTenRecords(t)
+		options := getTestOptions()
+		failSegmentReads(&options, func(number uint64) bool { return number >= firstUnreadable })
+		store, contents := openStore(t, directory, options)
+		require.True(t, contents.IsDamaged)
+		// All entries have block 1, so none is released.
+		store.Trim(1)
+		for index := range 2 {
+			entry := newEntry(1, 20)
+			require.NoError(t, store.Write([]*chain.Entry{entry}, fmt.Append(nil, "new", index)))
+			sequences = append(sequences, entry.Sequence)
+			waitForSpares(t, store)
+		}
+		require.NoError(t, store.Close())
+		contents = readContents(t, directory)
+		require.Equal(t, sequences, getSequences(contents.Entries))
+		require.Equal(t, "new1", string(contents.State))
 	}
 }

@@ -20,6 +20,8 @@ type Contents struct {
 	// IsDamaged reports that an acknowledged write may be missing. Entries and State hold what is
 	// readable. Open keeps reporting the damage until a Write has succeeded.
 	IsDamaged bool
+	// ReadFailure is the error of a failed read, or nil. Pages that may be intact then count as missing.
+	ReadFailure error
 	// IsPartial reports that Entries are only the newest. See LazyLoading.
 	IsPartial bool
 }
@@ -78,8 +80,10 @@ func (s *Store) readSegments(recovered *recovery, numbers []uint64) error {
 // from the newest record on it is damage, because those pages may hold an acknowledged record.
 func (r *recovery) addSegment(data segmentData, number uint64) error {
 	err := r.parseSegment(data.bytes, number)
-	if err == nil && data.hasUnreadablePages {
-		r.segments[len(r.segments)-1].isIntact = false
+	if err == nil && data.failure != nil {
+		added := r.segments[len(r.segments)-1]
+		added.isIntact, added.hasUnreadPages = false, true
+		r.contents.ReadFailure = data.failure
 	}
 	return err
 }
@@ -143,6 +147,7 @@ func (r *recovery) addRecord(record *recordHeader, remainder []byte, current *se
 // prepend adds the segments that precede those of r, which has a record.
 func (r *recovery) prepend(older *recovery) {
 	r.contents.Entries = append(older.contents.Entries, r.contents.Entries...)
+	r.contents.ReadFailure = cmp.Or(r.contents.ReadFailure, older.contents.ReadFailure)
 	r.segments, r.tailIndex = slices.Concat(older.segments, r.segments), r.tailIndex+len(older.segments)
 	if older.newest.number != 0 && older.newest.number+1 >= r.consecutiveFrom {
 		r.consecutiveFrom = min(r.consecutiveFrom, older.consecutiveFrom)

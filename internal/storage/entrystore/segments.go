@@ -37,6 +37,8 @@ type segment struct {
 	salt     uint64
 	size     int64
 	isIntact bool
+	// hasUnreadPages is set if a read has failed, so that the file may hold records beyond lastRecord and greatestBlock.
+	hasUnreadPages bool
 	// end is the offset of the next record.
 	end int64
 	// lastRecord is 0 if the segment has no record.

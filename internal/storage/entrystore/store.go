@@ -36,6 +36,8 @@ const (
 	DefaultSegmentBytes = 16 << 20
 	// maxRecordEntryBytes is the size at which a Write continues in another record.
 	maxRecordEntryBytes = 2 << 20
+	// maxRecordsPerSegment exceeds the number of pages of any segment.
+	maxRecordsPerSegment = 1 << 32
 )
 
 // ErrClosed reports a Write that Close interrupted or preceded.
@@ -49,6 +51,9 @@ type Options struct {
 	Logger *slog.Logger
 	// Lazy, if it is not nil, lets Open return before the older segments are read.
 	Lazy *LazyLoading
+	// CanSkipUnreadable is called when a read of Open has failed, before anything is changed. Open reads the store
+	// again while it returns false, and fails with its error. If it is nil, Open skips the unreadable pages at once.
+	CanSkipUnreadable func(failure error) (bool, error)
 
 	openFile func(path string) (segmentFile, error)
 	// wrapReader lets tests fail the reads of a segment.
@@ -146,6 +151,25 @@ func parseSegmentName(name string) (number uint64, isSegment bool) {
 // load returns a loader if it leaves segments unread.
 func (s *Store) load() (contents *Contents, loader *lazyLoader, err error) {
 	var recovered *recovery
+	for isAccepted := false; !isAccepted; {
+		if recovered, loader, err = s.readStore(); err != nil {
+			return nil, nil, err
+		}
+		failure := recovered.contents.ReadFailure
+		if failure == nil || s.options.CanSkipUnreadable == nil {
+			break
+		}
+		if isAccepted, err = s.options.CanSkipUnreadable(failure); err != nil {
+			return nil, nil, err
+		}
+	}
+	recovered.contents.IsPartial, s.writer.isLoading = loader != nil, loader != nil
+	contents, err = s.prepareWriter(recovered)
+	return contents, loader, err
+}
+
+// readStore changes no segment.
+func (s *Store) readStore() (recovered *recovery, loader *lazyLoader, _ error) {
 	numbers, err := s.listSegments()
 	if err == nil && s.options.Lazy != nil {
 		recovered, loader, err = s.readNewest(numbers)
@@ -154,12 +178,7 @@ func (s *Store) load() (contents *Contents, loader *lazyLoader, err error) {
 		recovered = new(recovery)
 		err = s.readSegments(recovered, numbers)
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	recovered.contents.IsPartial, s.writer.isLoading = loader != nil, loader != nil
-	contents, err = s.prepareWriter(recovered)
-	return contents, loader, err
+	return recovered, loader, err
 }
 
 func (s *Store) logDamage(evidence string) {
@@ -181,6 +200,10 @@ func (s *Store) prepareWriter(recovered *recovery) (*Contents, error) {
 		// The gap in the segment numbers keeps the evidence until a record follows it.
 		s.nextSegment++
 		s.writer.completed, s.writer.nextRecord = recovered.segments, recovered.greatestNumber+1
+		if contents.ReadFailure != nil {
+			// A start that can read the hidden records would take a new one with the same number for a repetition.
+			s.writer.nextRecord = max(s.writer.nextRecord, s.nextSegment*maxRecordsPerSegment)
+		}
 	} else if err := s.resume(recovered); err != nil {
 		return nil, err
 	}
@@ -283,11 +306,21 @@ func (s *Store) releaseSegments(count int) {
 }
 
 // countTrimmable returns the number of oldest segments that Trim has released. A store that is still
-// marked as damaged, or is loading, releases none.
-func (s *Store) countTrimmable() int {
-	count, belowBlock := 0, s.trimBelow.Load()
-	for s.writer.firstRequired != 0 && !s.writer.isLoading && count < len(s.writer.completed) && s.writer.completed[count].greatestBlock < belowBlock {
-		count++
+// marked as damaged, or is loading, releases none. The blocks of an unread page are unknown, so its segment is released
+// only together with a later one.
+func (s *Store) countTrimmable() (count int) {
+	if s.writer.firstRequired == 0 || s.writer.isLoading {
+		return 0
+	}
+	belowBlock, isAfterUnreadPage := s.trimBelow.Load(), false
+	for index, completed := range s.writer.completed {
+		if completed.greatestBlock >= belowBlock {
+			break
+		}
+		isAfterUnreadPage = completed.hasUnreadPages || isAfterUnreadPage && completed.greatestBlock == 0
+		if !isAfterUnreadPage {
+			count = index + 1
+		}
 	}
 	return count
 }

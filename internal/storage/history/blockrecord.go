@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -86,17 +87,22 @@ func encodeBlockRecord(buffer *bytes.Buffer, block *chain.Block) error {
 	return nil
 }
 
-// readAt fills data, and reports a file that ends too early as corrupt.
+// readAt fills data. A file that ends too early is corrupt, but any other failure says nothing about its contents.
 func readAt(file io.ReaderAt, data []byte, offset int64) error {
+	// The kernel would refuse such an offset, which only a corrupt table gives.
+	if offset < 0 || offset > math.MaxInt64-int64(len(data)) {
+		return fmt.Errorf("%w: invalid offset %d", errCorrupt, offset)
+	}
 	count, err := file.ReadAt(data, offset)
-	if count == len(data) {
+	switch {
+	case count == len(data):
 		return nil
-	}
-	if errors.Is(err, ErrUnreachable) {
+	case errors.Is(err, ErrUnreachable) || errors.Is(err, diskio.ErrReadFailed):
 		return err
-	}
-	if errors.Is(err, io.EOF) {
+	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: file ends before offset %d", errCorrupt, offset+int64(len(data)))
+	case diskio.IsUnreadable(err):
+		return fmt.Errorf("%w: %w", diskio.ErrReadFailed, err)
 	}
 	return fmt.Errorf("%w: %w", errCorrupt, err)
 }
@@ -135,14 +141,22 @@ func isHeaderIntact(header *[blockHeaderBytes]byte) bool {
 
 // scanBlockRecords follows the headers from the start of a file, and returns those before the first bad one.
 func scanBlockRecords(file io.ReaderAt, fileBytes int64, firstNumber uint64) []*blockRecord {
-	var records []*blockRecord
-	for offset := int64(0); ; {
+	records, _ := scanReadableRecords(file, fileBytes, firstNumber)
+	return records
+}
+
+// scanReadableRecords is scanBlockRecords that also fails if the read of the next header has.
+func scanReadableRecords(file io.ReaderAt, fileBytes int64, firstNumber uint64) (records []*blockRecord, _ error) {
+	for offset := int64(0); offset < fileBytes; {
 		record, err := readBlockRecord(file, fileBytes, offset, firstNumber+uint64(len(records)))
-		if err != nil {
-			return records
+		if errors.Is(err, errCorrupt) {
+			break
+		} else if err != nil {
+			return records, err
 		}
 		records, offset = append(records, record), record.getEnd()
 	}
+	return records, nil
 }
 
 func (r *blockRecord) getBodyOffset() int64 {
@@ -177,7 +191,7 @@ func (r *blockRecord) verify() error {
 	}
 	checksum := diskio.NewChecksum()
 	if _, err := io.Copy(checksum, io.NewSectionReader(r.file, r.getBodyOffset(), int64(r.bodyBytes))); err != nil {
-		return fmt.Errorf("%w: %w", errCorrupt, err)
+		return err
 	} else if checksum.Sum32() != r.bodyChecksum {
 		return fmt.Errorf("%w: checksum of the body of block %d", errCorrupt, r.number)
 	}

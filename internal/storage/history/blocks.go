@@ -1,13 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -38,14 +38,17 @@ type blockFile struct {
 	name   string
 	// offsets is nil once the file is finished.
 	offsets []int64
-	// corrupt lists, in order, the blocks that failed a check since the start of the process.
-	corrupt []uint64
+	// corrupt lists, in order, the blocks that failed a read or a check, and no Recheck since. unreadable is the part
+	// of it whose bytes have not been seen.
+	corrupt, unreadable []uint64
 	// isSealed is set for a segment.
 	isSealed bool
 	// finishedAt is zero if an earlier process finished the file.
 	finishedAt time.Time
 	// isTrailerCorrupt is set if a table or a proof has failed a check.
 	isTrailerCorrupt bool
+	// hasUnreadProofs is set if the read of a proof has failed.
+	hasUnreadProofs bool
 	// isCounted is set once Blocks.damagedFileCount includes the file.
 	isCounted bool
 }
@@ -55,12 +58,17 @@ type Blocks struct {
 	directory        string
 	logger           *slog.Logger
 	disk             diskio.Disk
+	options          BlocksOptions
 	coverage         atomic.Pointer[Coverage]
 	damagedFileCount atomic.Uint64
 	mu               struct {
 		sync.RWMutex
 		// files is ordered by first block.
 		files []*blockFile
+		// unfinished holds the active files of earlier processes that could not be finished.
+		unfinished []unfinishedFile
+		// suspectNames holds the replaced segments whose proofs were unreadable.
+		suspectNames []string
 	}
 }
 
@@ -79,6 +87,8 @@ type BlocksOptions struct {
 	Disk     diskio.Disk
 	// ReadProofs lets a start salvage the blocks after a corrupt header of an active file. It may be nil.
 	ReadProofs func(number uint64) BlockProofs
+	// IsStrict makes a failed read an error of the caller. Otherwise the block counts as missing until Recheck.
+	IsStrict bool
 }
 
 // parseFinishedName returns the finished block file or the segment with name, or nil.
@@ -97,22 +107,23 @@ func OpenBlocks(directory string, options BlocksOptions) (*Blocks, error) {
 	if err != nil {
 		return nil, err
 	}
-	blocks := &Blocks{directory: directory, logger: options.Logger, disk: options.Disk}
+	blocks := &Blocks{directory: directory, logger: options.Logger, disk: options.Disk, options: options}
 	for _, name := range names {
 		if file := parseFinishedName(name); file != nil {
 			blocks.insertFile(file)
+		} else if _, isSuspect := ParseRangeName(parseSuspectName(name), SegmentSuffix); isSuspect {
+			blocks.mu.suspectNames = append(blocks.mu.suspectNames, name)
 		}
 	}
 	blocks.rebuildCoverage()
 	for _, name := range names {
 		var first uint64
 		if _, err := fmt.Sscanf(name, "%d", &first); err == nil && filepath.Ext(name) == filepath.Ext(activeNameFormat) {
-			if err := blocks.recoverFile(name, first, options); err != nil {
+			if err := blocks.recoverFile(name, first); err != nil {
 				return nil, fmt.Errorf("recover block file %s: %w", name, err)
 			}
 		}
 	}
-	blocks.rebuildCoverage()
 	return blocks, nil
 }
 
@@ -153,6 +164,7 @@ func (b *Blocks) Prune(floor uint64) error {
 		}
 		return isExpired
 	})
+	names = append(names, b.forgetSuspects(func(blocks Range) bool { return blocks.Last < floor })...)
 	if len(names) > 0 {
 		b.rebuildCoverage()
 	}
@@ -178,18 +190,25 @@ func (b *Blocks) readRecord(number uint64, read func(*blockRecord) error) error 
 			err = readRecordInFile(file, source.blocks.First, offsets, number, read)
 			_ = file.Close()
 		}
-		if !errors.Is(err, errCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+		hasFailedRead := errors.Is(err, diskio.ErrReadFailed)
+		if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) || hasFailedRead && b.options.IsStrict {
 			return err
 		}
 		b.logger.Error("stored block is unreadable", "block", number, "directory", b.directory, "error", err)
-		b.markCorrupt(source, number)
+		if hasFailedRead {
+			b.markUnreadable(source, number)
+		} else {
+			b.markCorrupt(source, number)
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			b.markLost(source)
 		}
 	}
 }
 
-func readRecordInFile(file *os.File, firstNumber uint64, offsets recordOffsets, number uint64, read func(*blockRecord) error) error {
+func readRecordInFile(
+	file *diskio.File, firstNumber uint64, offsets recordOffsets, number uint64, read func(*blockRecord) error,
+) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -207,7 +226,7 @@ type recordOffsets struct {
 	lastNumber uint64
 }
 
-func (b *Blocks) openFile(number uint64) (*blockFile, *os.File, recordOffsets, error) {
+func (b *Blocks) openFile(number uint64) (*blockFile, *diskio.File, recordOffsets, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	for _, source := range slices.Backward(b.mu.files[:b.countFilesFrom(number)]) {
@@ -215,7 +234,7 @@ func (b *Blocks) openFile(number uint64) (*blockFile, *os.File, recordOffsets, e
 			break
 		}
 		if _, isCorrupt := slices.BinarySearch(source.corrupt, number); source.blocks.Contains(number) && !isCorrupt {
-			file, err := os.Open(filepath.Join(b.directory, source.name))
+			file, err := b.disk.Open(filepath.Join(b.directory, source.name))
 			return source, file, recordOffsets{source.offsets, source.blocks.Last}, err
 		}
 	}
@@ -235,21 +254,29 @@ func locateRecord(file io.ReaderAt, fileBytes int64, firstNumber uint64, offsets
 		}
 	}
 	// The table may be corrupt or cut off while the record is intact.
-	if records := scanBlockRecords(file, fileBytes, firstNumber); number-firstNumber < uint64(len(records)) {
+	records, failure := scanReadableRecords(file, fileBytes, firstNumber)
+	if number-firstNumber < uint64(len(records)) {
 		return records[number-firstNumber], nil
 	}
-	return nil, err
+	return nil, cmp.Or(failure, err)
 }
 
 func (b *Blocks) markCorrupt(file *blockFile, numbers ...uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	file.corrupt = slices.Compact(slices.Sorted(slices.Values(slices.Concat(file.corrupt, numbers))))
+	file.corrupt = mergeSorted(file.corrupt, numbers)
 	if !file.isCounted {
 		file.isCounted = true
 		b.damagedFileCount.Add(1)
 	}
 	b.rebuildCoverage()
+}
+
+func (b *Blocks) markUnreadable(file *blockFile, numbers ...uint64) {
+	b.mu.Lock()
+	file.unreadable = mergeSorted(file.unreadable, numbers)
+	b.mu.Unlock()
+	b.markCorrupt(file, numbers...)
 }
 
 // CountDamagedFiles returns the number of files in which a read, a write or a scrub has found damage since OpenBlocks.

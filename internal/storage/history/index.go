@@ -44,6 +44,8 @@ type Index struct {
 	maxMemoryRuns int
 	// isCondensed is set for a PrunedIndex.
 	isCondensed      bool
+	isStrict         bool
+	suspects         suspectRuns
 	coverage         atomic.Pointer[Coverage]
 	damagedFileCount atomic.Uint64
 	// flushMutex lets one caller at a time flush.
@@ -64,9 +66,12 @@ type IndexOptions struct {
 	// Load is shared by the indexes of an archive. It defaults to that of an idle chain.
 	Load *Load
 	Disk diskio.Disk
+	// IsStrict is described at BlocksOptions.
+	IsStrict bool
 }
 
-// OpenIndex opens the index files in directory. It deletes those that are corrupt or superseded.
+// OpenIndex opens the index files in directory. It deletes those that are superseded, and keeps those that are
+// corrupt or unreadable for Recheck.
 func OpenIndex(directory string, options IndexOptions) (*Index, error) {
 	return loadIndex(&Index{directory: directory, storage: runDirectory{directory, options.Disk}}, options)
 }
@@ -78,7 +83,6 @@ func OpenRemoteIndex(storage RunStorage, options IndexOptions) (*Index, error) {
 }
 
 func loadIndex(index *Index, options IndexOptions) (*Index, error) {
-	logger := options.Logger
 	names, err := index.storage.ListFiles()
 	if err != nil {
 		return nil, err
@@ -87,29 +91,42 @@ func loadIndex(index *Index, options IndexOptions) (*Index, error) {
 	for _, name := range names {
 		if blocks, isValid := ParseRangeName(name, runSuffix); isValid {
 			ranges = append(ranges, blocks)
+		} else if blocks, isSuspect := ParseRangeName(parseSuspectName(name), runSuffix); isSuspect {
+			index.suspects.add(name, blocks)
 		}
 	}
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last)) })
-	index.logger, index.disk = logger, options.Disk
+	index.logger, index.disk, index.isStrict = options.Logger, options.Disk, options.IsStrict
 	index.load = cmp.Or(options.Load, NewLoad())
 	index.maxMemoryRuns = maxMemoryRuns
-	var obsoleteNames []string
 	for _, blocks := range ranges {
-		name := blocks.formatName(runSuffix)
-		if count := len(index.mu.runs); count > 0 && blocks.First <= index.mu.runs[count-1].blocks.Last {
-			obsoleteNames = append(obsoleteNames, name)
-		} else if opened, err := index.openFile(blocks); errors.Is(err, errCorrupt) {
-			logger.Error("index file is corrupt; its blocks will be indexed again", "error", err)
-			index.damagedFileCount.Add(1)
-			obsoleteNames = append(obsoleteNames, name)
-		} else if err != nil {
+		if err := index.loadFile(blocks); err != nil {
 			return nil, errors.Join(err, index.Close())
-		} else {
-			index.mu.runs = append(index.mu.runs, opened)
 		}
 	}
 	index.rebuildCoverage()
-	return index, index.storage.RemoveFiles(obsoleteNames)
+	return index, nil
+}
+
+// loadFile adds the file of blocks to an index that is being opened. No loaded file starts after it.
+func (x *Index) loadFile(blocks Range) error {
+	if len(x.mu.runs) > 0 {
+		previous := x.mu.runs[len(x.mu.runs)-1].blocks
+		if blocks.Last <= previous.Last {
+			return x.storage.RemoveFiles([]string{blocks.formatName(runSuffix)})
+		} else if blocks.First <= previous.Last {
+			return x.setAside(blocks)
+		}
+	}
+	opened, err := x.openFile(blocks)
+	if err == nil {
+		x.mu.runs = append(x.mu.runs, opened)
+	}
+	if !isDamage(err) || x.isStrict && errors.Is(err, diskio.ErrReadFailed) {
+		return err
+	}
+	x.reportDamage(err)
+	return x.setAside(blocks)
 }
 
 func (x *Index) rebuildCoverage() {
@@ -296,7 +313,7 @@ func (x *Index) readBack(ctx context.Context, blocks Range, limiter *rate.Limite
 	if err == nil {
 		err = created.copyVerified(diskio.LimitWriter(ctx, io.Discard, limiter), created.file)
 	}
-	if _, isCorrupt := errors.AsType[*runError](err); isCorrupt || errors.Is(err, errCorrupt) {
+	if _, isCorrupt := errors.AsType[*runError](err); isCorrupt || isDamage(err) {
 		x.damagedFileCount.Add(1)
 		// It is no error of an input.
 		return nil, fmt.Errorf("a new index file is corrupt: %s", err.Error())
@@ -359,7 +376,7 @@ func (x *Index) overwritePage(target *run, contents []byte, offset int64) error 
 		return err
 	}
 	// The path may name a newer file of the same blocks.
-	original, err := target.file.(*os.File).Stat()
+	original, err := target.file.(*diskio.File).Stat()
 	if err != nil || !os.SameFile(current, original) {
 		return err
 	}
@@ -391,16 +408,6 @@ func (x *Index) removeRuns(matches func(*run) bool, replacements ...*run) error 
 		}
 	}
 	return x.storage.RemoveFiles(names)
-}
-
-func (x *Index) dropCorruptRun(corrupt *runError) error {
-	x.logger.Error("index file is corrupt; its blocks will be indexed again", "error", corrupt)
-	return x.removeRuns(func(current *run) bool {
-		if current == corrupt.run {
-			x.damagedFileCount.Add(1)
-		}
-		return current == corrupt.run
-	})
 }
 
 // CountDamagedFiles returns the number of files that OpenIndex, a lookup, a merge or a scrub has dropped as corrupt.

@@ -13,6 +13,7 @@ import (
 // for an empty one, and may run beside the node that owns the files.
 
 // InspectBlocks is OpenBlocks for reading. It salvages no block that follows a corrupt header of an active file.
+// GetUnreadableCoverage tells what failed reads have hidden.
 func InspectBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -36,7 +37,7 @@ func InspectBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
 }
 
 func (b *Blocks) inspectActiveFile(name string, first uint64) error {
-	file, err := os.Open(filepath.Join(b.directory, name))
+	file, err := b.disk.Open(filepath.Join(b.directory, name))
 	if err != nil {
 		return err
 	}
@@ -45,10 +46,11 @@ func (b *Blocks) inspectActiveFile(name string, first uint64) error {
 	if err != nil {
 		return err
 	}
-	var offsets []int64
-	for _, record := range scanBlockRecords(file, info.Size(), first) {
-		offsets = append(offsets, record.offset)
+	records, failure := scanReadableRecords(file, info.Size(), first)
+	if failure != nil {
+		_ = b.keepUnfinishedFile(unfinishedFile{name: name, first: first, hasFailedRead: true}, failure)
 	}
+	offsets, _ := listRecordOffsets(records)
 	if len(offsets) > 0 {
 		b.insertFile(&blockFile{blocks: Range{first, first + uint64(len(offsets)) - 1}, name: name, offsets: offsets})
 	}

@@ -46,7 +46,10 @@ func (x *Index) LookupBackward(key Key, first uint64, end chain.Slot, limit int)
 // handleLookupError drops the run that err reports as corrupt, and then wraps ErrMissing.
 func (x *Index) handleLookupError(err error) error {
 	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
-		return errors.Join(fmt.Errorf("%w: %w", ErrMissing, err), x.dropCorruptRun(corrupt))
+		if err := x.dropCorruptRun(corrupt); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: %w", ErrMissing, err)
 	}
 	return err
 }

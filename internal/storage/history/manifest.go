@@ -64,7 +64,7 @@ type ManifestFile struct {
 func OpenManifest(directory string, disk diskio.Disk, fallback Manifest) (_ *ManifestFile, damage error) {
 	opened := &ManifestFile{path: filepath.Join(directory, ManifestName), disk: disk}
 	opened.current.Store(&fallback)
-	contents, err := readUncached(context.Background(), opened.path, nil)
+	contents, err := opened.readFile(context.Background())
 	if err != nil {
 		return opened, err
 	}
@@ -78,8 +78,8 @@ func OpenManifest(directory string, disk diskio.Disk, fallback Manifest) (_ *Man
 	return opened, nil
 }
 
-func readUncached(ctx context.Context, path string, pace diskio.Pacer) ([]byte, error) {
-	file, err := diskio.OpenUncached(ctx, path, pace)
+func (m *ManifestFile) readFile(ctx context.Context) ([]byte, error) {
+	file, err := m.disk.OpenUncached(ctx, m.path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -128,8 +128,8 @@ func (m *ManifestFile) Save() error {
 // Scrub writes the file again if the disk has lost or changed it, and reports whether it had.
 func (m *ManifestFile) Scrub(ctx context.Context) (isDamaged bool, _ error) {
 	m.mu.Lock()
-	contents, err := readUncached(ctx, m.path, nil)
-	isReadable := err == nil || errors.Is(err, errCorrupt) || errors.Is(err, fs.ErrNotExist)
+	contents, err := m.readFile(ctx)
+	isReadable := err == nil || isDamage(err) || errors.Is(err, fs.ErrNotExist)
 	isDamaged = isReadable && ctx.Err() == nil && m.mu.stored != nil && !bytes.Equal(contents, m.mu.stored)
 	if isDamaged {
 		m.mu.stored = nil

@@ -74,6 +74,12 @@ func (s *Segments) Truncate(last uint64) error {
 			return err
 		}
 	}
+	s.blocks.mu.Lock()
+	names := s.blocks.forgetSuspects(func(blocks Range) bool { return blocks.Last > last })
+	s.blocks.mu.Unlock()
+	if err := removeFiles(s.blocks.directory, names); err != nil {
+		return err
+	}
 	err := s.tail.remove(func(proofs BlockProofs) bool { return proofs.Certificates.Block > last })
 	return errors.Join(err, s.tail.Compact(), s.blocks.disk.SyncPath(s.blocks.directory))
 }

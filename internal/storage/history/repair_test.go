@@ -22,6 +22,8 @@ func (failingSync) WriteAt(file *os.File, data []byte, offset int64) error {
 
 func (failingSync) Sync(*os.File) error { return syscall.EIO }
 
+func (failingSync) CheckRead(*os.File, int64, int) error { return nil }
+
 func TestBlocksOfAFailedSyncCountOnlyOnceTheyAreWrittenAgain(t *testing.T) {
 	blocks := buildBlocks(4)[1:]
 	for _, committedCount := range []int{0, 2} {
@@ -83,15 +85,10 @@ func TestSalvageSkipsABlockWithoutAValidSignature(t *testing.T) {
 	forged[bytes.Index(forged, signature[:])]++
 	decoded, _ := decodeLeadingBlock(forged)
 	require.NotNil(t, decoded)
-	store := openBlocks(t, t.TempDir())
-	require.NoError(
-		t,
-		store.salvageBlocks(
-			append(forged, chain.MustEncodeRLP(blocks[3])...),
-			1,
-			newCertifiedOptions(t, blocks[2:]...),
-		),
-	)
+	store, err := OpenBlocks(t.TempDir(), newCertifiedOptions(t, blocks[2:]...))
+	require.NoError(t, err)
+	_, err = store.salvageBlocks(append(forged, chain.MustEncodeRLP(blocks[3])...), 1)
+	require.NoError(t, err)
 	require.Equal(t, Coverage{{3, 3}}, store.GetCoverage())
 }
 
@@ -178,13 +175,14 @@ func FuzzImport(f *testing.F) {
 }
 
 func FuzzSalvageBlocks(f *testing.F) {
-	blocks, options := buildBlocks(1), newBlocksOptions(f)
+	blocks := buildBlocks(1)
 	var record bytes.Buffer
 	require.NoError(f, encodeBlockRecord(&record, blocks[1]))
 	f.Add(record.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		store := openBlocks(t, t.TempDir())
-		require.NoError(t, store.salvageBlocks(data, 0, options))
+		_, err := store.salvageBlocks(data, 0)
+		require.NoError(t, err)
 		if len(store.GetCoverage()) > 0 {
 			require.Equal(t, Coverage{{1, 1}}, store.GetCoverage())
 		}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -71,6 +72,8 @@ func (e *runError) Error() string {
 	return fmt.Sprintf("index file %s: %s", e.run.file.Name(), e.cause)
 }
 
+func (e *runError) Unwrap() error { return e.cause }
+
 func (r *run) getLeafCount() int64 { return (r.itemCount + itemsPerPage - 1) / itemsPerPage }
 
 func (r *run) getGroupCount() int64 { return (r.itemCount + itemsPerGroup - 1) / itemsPerGroup }
@@ -138,7 +141,7 @@ func (r *run) encodeTrailer() []byte {
 }
 
 func openRun(path string, blocks Range) (*run, error) {
-	file, fileBytes, err := openRunFile(path)
+	file, fileBytes, err := openRunFile(diskio.Disk{}, path)
 	if err != nil {
 		return nil, err
 	}
@@ -222,12 +225,13 @@ func (r *run) readPage(buffer page, groupIndex, pageIndex int64) error {
 func (r *run) readGroup(file io.ReaderAt, buffer []byte, groupIndex int64) ([]byte, error) {
 	start := groupIndex * groupBytes
 	group := buffer[:r.countGroupPages(groupIndex)*diskio.PageBytes]
-	if err := readAt(file, group, start); errors.Is(err, ErrUnreachable) {
-		return nil, err
-	} else if diskio.IsUnreadable(err) {
+	failure := readAt(file, group, start)
+	if errors.Is(failure, ErrUnreachable) {
+		return nil, failure
+	} else if errors.Is(failure, diskio.ErrReadFailed) {
 		copy(group, readLeniently(file, start, start+int64(len(group))))
-	} else if err != nil {
-		return nil, &runError{r, err}
+	} else if failure != nil {
+		return nil, &runError{r, failure}
 	}
 	corruptIndex := int64(-1)
 	for pageIndex := range r.countLeaves(groupIndex) + 1 {
@@ -235,22 +239,23 @@ func (r *run) readGroup(file io.ReaderAt, buffer []byte, groupIndex int64) ([]by
 			continue
 		}
 		if corruptIndex >= 0 || len(group) < groupBytes {
-			return nil, r.reportCorruptPage(groupIndex, pageIndex)
+			return nil, r.reportCorruptPage(groupIndex, pageIndex, failure)
 		}
 		corruptIndex = pageIndex
 	}
 	if corruptIndex >= 0 {
 		rebuilt := page(computeParity(group, corruptIndex))
 		if !r.isPageIntact(rebuilt, groupIndex, corruptIndex) {
-			return nil, r.reportCorruptPage(groupIndex, corruptIndex)
+			return nil, r.reportCorruptPage(groupIndex, corruptIndex, failure)
 		}
 		r.replacePage(group, groupIndex, corruptIndex, rebuilt)
 	}
 	return group, nil
 }
 
-func (r *run) reportCorruptPage(groupIndex, pageIndex int64) error {
-	return &runError{r, fmt.Errorf("%w: page %d", errCorrupt, groupIndex*pagesPerGroup+pageIndex)}
+// reportCorruptPage returns the error for a page that fails its check. failure is that of its read, or nil.
+func (r *run) reportCorruptPage(groupIndex, pageIndex int64, failure error) error {
+	return &runError{r, fmt.Errorf("%w: page %d", cmp.Or(failure, errCorrupt), groupIndex*pagesPerGroup+pageIndex)}
 }
 
 func (r *run) replacePage(group []byte, groupIndex, pageIndex int64, contents []byte) {
@@ -294,7 +299,7 @@ func (r *run) copyVerified(output io.Writer, file io.ReaderAt) error {
 	if err := readAt(file, stored, r.getDirectoryOffset()); errors.Is(err, ErrUnreachable) {
 		return err
 	} else if err != nil || !bytes.Equal(stored, expected) {
-		return &runError{r, fmt.Errorf("%w: trailer", errCorrupt)}
+		return &runError{r, fmt.Errorf("%w: trailer", cmp.Or(err, errCorrupt))}
 	}
 	_, err := output.Write(expected)
 	return err

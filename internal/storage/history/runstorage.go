@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -44,11 +43,11 @@ type runDirectory struct {
 func (d runDirectory) ListFiles() ([]string, error) { return d.disk.PrepareDirectory(d.path) }
 
 func (d runDirectory) OpenFile(name string) (RunFile, int64, error) {
-	return openRunFile(filepath.Join(d.path, name))
+	return openRunFile(d.disk, filepath.Join(d.path, name))
 }
 
-func openRunFile(path string) (RunFile, int64, error) {
-	file, err := os.Open(path)
+func openRunFile(disk diskio.Disk, path string) (RunFile, int64, error) {
+	file, err := disk.Open(path)
 	if err != nil {
 		return nil, 0, err
 	}

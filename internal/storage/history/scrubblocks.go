@@ -46,7 +46,7 @@ func (b *Blocks) scrubFile(ctx context.Context, source *blockFile, pace diskio.P
 	// The name changes only under the lock, so a file that is listed and absent is lost.
 	b.mu.RLock()
 	state, isListed := source.clone(), slices.Contains(b.mu.files, source)
-	file, err := diskio.OpenUncached(ctx, filepath.Join(b.directory, state.name), pace)
+	file, err := b.disk.OpenUncached(ctx, filepath.Join(b.directory, state.name), pace)
 	b.mu.RUnlock()
 	var corrupt []uint64
 	var isTrailerCorrupt bool
@@ -60,6 +60,12 @@ func (b *Blocks) scrubFile(ctx context.Context, source *blockFile, pace diskio.P
 	}
 	if ctx.Err() != nil {
 		return false, ctx.Err()
+	}
+	if err == nil && file.Failure != nil && b.options.IsStrict {
+		return false, file.Failure
+	} else if err == nil && file.Failure != nil {
+		// Recheck tells which of them are corrupt.
+		b.markUnreadable(source, corrupt...)
 	}
 	return isListed && b.recordDamage(source, corrupt, isTrailerCorrupt), nil
 }

@@ -21,13 +21,14 @@ func (x *Index) getPath(blocks Range) string {
 	return filepath.Join(x.directory, blocks.formatName(runSuffix))
 }
 
-// Scrub checks the files on the disk. It deletes those that are corrupt, and returns their number.
+// Scrub checks the files on the disk. It takes the corrupt and the unreadable ones out of use, and
+// returns their number.
 func (x *Index) Scrub(ctx context.Context, pace diskio.Pacer, isDue ScrubFilter) (damagedCount int, _ error) {
 	for _, current := range x.listRuns() {
 		if current.file == nil || !isDue(current.blocks.First) {
 			continue
 		}
-		file, damage := diskio.OpenUncached(ctx, x.getPath(current.blocks), pace)
+		file, damage := x.disk.OpenUncached(ctx, x.getPath(current.blocks), pace)
 		if damage == nil {
 			damage = current.copyVerified(io.Discard, file)
 			_ = file.Close()

@@ -43,6 +43,10 @@ func (s *Segments) Seal(ctx context.Context, options SealOptions) (failures erro
 		case !s.isQuiet(&state, options):
 		case state.isSealed:
 			failures = errors.Join(failures, s.addLateProofs(&state, options))
+		case len(s.blocks.listFileNames(state.blocks)) > 1:
+			// The segment may replace the repair of a block that a restart has forgotten to be corrupt. Only a copy
+			// checks every block.
+			failures = errors.Join(failures, s.rewriteFile(&state, options))
 		default:
 			failures = errors.Join(failures, s.sealFile(source, &state))
 		}
@@ -108,7 +112,7 @@ func (s *Segments) sealFile(source, state *blockFile) error {
 
 func (s *Segments) addLateProofs(source *blockFile, options SealOptions) error {
 	// After a restart, the tail's file may bring back proofs that are sealed already.
-	sealed, err := s.blocks.readSealedProofs(source.blocks)
+	sealed, _, err := s.blocks.readSealedProofs(source.blocks)
 	if err != nil {
 		return err
 	}

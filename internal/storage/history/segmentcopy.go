@@ -133,7 +133,10 @@ func (s *Segments) install(file *os.File, fileBytes int64, blocks Range, receive
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
 	proofs, err := s.ReadProofs(blocks)
-	if err != nil {
+	if err != nil && (s.blocks.options.IsStrict || !errors.Is(err, diskio.ErrReadFailed)) {
+		return err
+	}
+	if err := s.blocks.keepUnreadProofs(blocks); err != nil {
 		return err
 	}
 	for index := range received {

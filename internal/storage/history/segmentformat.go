@@ -3,10 +3,12 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -69,22 +71,38 @@ func (r segmentReader) readProofs(number uint64) (_ BlockProofs, end int64, _ er
 }
 
 // salvageProofs returns the proofs of every block, which are empty where they are corrupt. It finds each after the
-// previous one or through the table, so one damaged byte loses the proofs of at most one block.
-func (r segmentReader) salvageProofs() []BlockProofs {
+// previous one or through the table, so one damaged byte loses the proofs of at most one block. failures has the
+// error of each block whose proofs are empty because a read has failed, and nil for the others.
+func (r segmentReader) salvageProofs() (salvaged []BlockProofs, failures []error) {
 	offset := int64(-1)
-	if records := scanBlockRecords(r.file, r.fileBytes, r.blocks.First); int64(len(records)) == r.blocks.countBlocks() {
-		offset = records[len(records)-1].getEnd() + tableItemBytes*r.blocks.countBlocks()
+	records, previousErr := scanReadableRecords(r.file, r.fileBytes, r.blocks.First)
+	if int64(len(records)) == r.blocks.countBlocks() {
+		offset, previousErr = records[len(records)-1].getEnd()+tableItemBytes*r.blocks.countBlocks(), nil
 	}
-	var salvaged []BlockProofs
 	for number := r.blocks.First; number <= r.blocks.Last; number++ {
-		proofs, end, err := r.readProofsAt(offset, number)
-		if err != nil {
-			proofs, end, _ = r.readProofs(number)
+		proofs, end, sequentialErr := r.readProofsAt(offset, number)
+		var failure error
+		if sequentialErr != nil {
+			var err error
+			proofs, end, err = r.readProofs(number)
+			if err != nil {
+				failure = selectFailedRead(err, sequentialErr, previousErr)
+			}
 		}
-		salvaged = append(salvaged, proofs)
-		offset = end
+		salvaged, failures = append(salvaged, proofs), append(failures, failure)
+		offset, previousErr = end, failure
 	}
-	return salvaged
+	return salvaged, failures
+}
+
+// selectFailedRead returns the first of causes that is a failed read, or nil.
+func selectFailedRead(causes ...error) error {
+	for _, cause := range causes {
+		if errors.Is(cause, diskio.ErrReadFailed) {
+			return cause
+		}
+	}
+	return nil
 }
 
 // readProofSection checks every byte after the block file, and returns the proofs.

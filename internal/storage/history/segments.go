@@ -2,12 +2,13 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -30,16 +31,20 @@ type Segments struct {
 // NewSegments joins blocks and tail, which belong to one archive.
 func NewSegments(blocks *Blocks, tail *Tail) *Segments { return &Segments{blocks: blocks, tail: tail} }
 
-// ReadProofs returns the durable proofs of each of blocks, in order. Corrupt ones count as absent.
+// ReadProofs returns the durable proofs of each of blocks, in order. Corrupt ones count as absent. It also fails, with
+// diskio.ErrReadFailed, if the proofs of a block are incomplete and a read of them has failed.
 func (s *Segments) ReadProofs(blocks Range) ([]BlockProofs, error) {
 	// A proof moves from the tail to a segment, so the tail is read first.
 	var inTail []BlockProofs
 	for offset := range uint64(blocks.countBlocks()) {
 		inTail = append(inTail, s.tail.Read(blocks.First+offset))
 	}
-	proofs, err := s.blocks.readSealedProofs(blocks)
+	proofs, failedReads, err := s.blocks.readSealedProofs(blocks)
 	for index := range proofs {
 		proofs[index] = proofs[index].Merge(inTail[index])
+		if err == nil && failedReads[index] != nil && !proofs[index].IsComplete() {
+			err = fmt.Errorf("the proofs of block %d: %w", blocks.First+uint64(index), failedReads[index])
+		}
 	}
 	return proofs, err
 }
@@ -111,22 +116,23 @@ func (b *Blocks) listOverlappingFiles(blocks Range) (files []*blockFile) {
 	return files
 }
 
-// readSealedProofs merges what all segments hold of each of blocks. The result has one element per block, also with an
-// error.
-func (b *Blocks) readSealedProofs(blocks Range) (proofs []BlockProofs, failures error) {
+// readSealedProofs merges what all segments hold of each of blocks. proofs and failedReads have one element per
+// block, also with an error.
+func (b *Blocks) readSealedProofs(blocks Range) (proofs []BlockProofs, failedReads []error, failures error) {
+	failedReads = make([]error, blocks.countBlocks())
 	for offset := range uint64(blocks.countBlocks()) {
 		proofs = append(proofs, NewBlockProofs(blocks.First+offset))
 	}
 	// A segment is renamed and deleted only once the list has changed, so all are opened under the lock.
 	var sources []*blockFile
-	var files []*os.File
+	var files []*diskio.File
 	var lost []*blockFile
 	b.mu.RLock()
 	for _, source := range b.listOverlappingFiles(blocks) {
 		if !source.isSealed {
 			continue
 		}
-		switch file, err := os.Open(filepath.Join(b.directory, source.name)); {
+		switch file, err := b.disk.Open(filepath.Join(b.directory, source.name)); {
 		case err == nil:
 			sources = append(sources, source)
 			files = append(files, file)
@@ -143,28 +149,37 @@ func (b *Blocks) readSealedProofs(blocks Range) (proofs []BlockProofs, failures 
 	for index, source := range sources {
 		failures = errors.Join(
 			failures,
-			b.mergeSealedProofs(proofs, blocks, source, files[index]),
+			b.mergeSealedProofs(proofs, failedReads, blocks, source, files[index]),
 			files[index].Close(),
 		)
 	}
-	return proofs, failures
+	return proofs, failedReads, failures
 }
 
-func (b *Blocks) mergeSealedProofs(proofs []BlockProofs, blocks Range, source *blockFile, file *os.File) error {
+func (b *Blocks) mergeSealedProofs(
+	proofs []BlockProofs, failedReads []error, blocks Range, source *blockFile, file *diskio.File,
+) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
 	reader := segmentReader{file, info.Size(), source.blocks}
 	var salvaged []BlockProofs
+	var failures []error
 	for number := max(blocks.First, source.blocks.First); number <= min(blocks.Last, source.blocks.Last); number++ {
 		stored, _, err := reader.readProofs(number)
 		if err != nil && salvaged == nil {
 			b.recordDamage(source, nil, true)
-			salvaged = reader.salvageProofs()
+			salvaged, failures = reader.salvageProofs()
 		}
 		if err != nil {
-			stored = salvaged[number-source.blocks.First]
+			stored, err = salvaged[number-source.blocks.First], failures[number-source.blocks.First]
+		}
+		if err != nil {
+			failedReads[number-blocks.First] = err
+			b.mu.Lock()
+			source.hasUnreadProofs = true
+			b.mu.Unlock()
 		}
 		proofs[number-blocks.First] = proofs[number-blocks.First].Merge(stored)
 	}

@@ -137,7 +137,7 @@ func TestCorruptionAtEveryOffsetOfASegmentIsFoundAndLosesAtMostOneRecord(t *test
 		corrupt, isTrailerCorrupt := store.blocks.listFiles()[0].findDamage(file, file.Size())
 		require.True(t, len(corrupt) > 0 || isTrailerCorrupt, "offset %d", offset)
 		require.ErrorIs(t, VerifySegment(file, file.Size(), provenBlocks, ignoreBlock), errCorrupt, "offset %d", offset)
-		salvaged := segmentReader{file, file.Size(), provenBlocks}.salvageProofs()
+		salvaged, _ := segmentReader{file, file.Size(), provenBlocks}.salvageProofs()
 		lostCount := len(corrupt) + len(salvaged) - len(slices.DeleteFunc(salvaged, BlockProofs.IsEmpty))
 		require.LessOrEqual(t, lostCount, 1, "offset %d", offset)
 		contents[offset] ^= 0x10

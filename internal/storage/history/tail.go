@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -39,6 +41,10 @@ type Tail struct {
 		end, compactedEnd int64
 		// hasUnreportedDamage is set if OpenTail has skipped a record that was not the last.
 		hasUnreportedDamage bool
+		// isUnread is set if OpenTail could not read all of the file. The first write then keeps it as a suspect.
+		isUnread bool
+		// suspectPaths holds those files.
+		suspectPaths []string
 	}
 	// mu holds only what is durable.
 	mu struct {
@@ -52,22 +58,103 @@ type tailEntry struct {
 	writtenAt time.Time
 }
 
-// OpenTail reads the tail of the archive in directory, which may be missing. It changes no file.
+// OpenTail reads the tail of the archive in directory, which may be missing. It changes no file. A failed read is no
+// error: see CheckFullyRead.
 func OpenTail(directory string, disk diskio.Disk) (*Tail, error) {
 	tail := &Tail{path: filepath.Join(directory, TailName), disk: disk}
-	stored, isDamaged, err := readTailFile(context.Background(), tail.path, nil)
+	stored, isDamaged, err := tail.readFile(context.Background(), tail.path, nil)
 	// The first write replaces the file, whose last sync may have failed.
 	tail.mu.entries, tail.writer.hasUnreportedDamage = stored, isDamaged
-	return tail, err
+	tail.writer.isUnread = errors.Is(err, diskio.ErrReadFailed)
+	if err != nil && !tail.writer.isUnread {
+		return tail, err
+	}
+	files, err := os.ReadDir(directory)
+	for _, file := range files {
+		if parseSuspectName(file.Name()) != TailName {
+			continue
+		}
+		path := filepath.Join(directory, file.Name())
+		tail.writer.suspectPaths = append(tail.writer.suspectPaths, path)
+		// recheck reports a failure.
+		kept, _, _ := tail.readFile(context.Background(), path, nil)
+		addTailEntries(stored, listProofs(kept))
+	}
+	return tail, ignoreNotExist(err)
 }
 
-// readTailFile reads the disk: after a failed sync, the page cache holds records that no later sync writes.
-func readTailFile(
+func listProofs(entries map[uint64]tailEntry) (proofs []BlockProofs) {
+	for _, number := range slices.Sorted(maps.Keys(entries)) {
+		proofs = append(proofs, entries[number].proofs)
+	}
+	return proofs
+}
+
+// CheckFullyRead fails if the file may hold proofs that the tail lacks.
+func (t *Tail) CheckFullyRead() error {
+	t.writer.Lock()
+	defer t.writer.Unlock()
+	if t.writer.isUnread {
+		return fmt.Errorf("%s: %w", t.path, diskio.ErrReadFailed)
+	}
+	return nil
+}
+
+// recheck passes the proofs of each suspect file to store once it can read all of it, and then deletes it.
+func (t *Tail) recheck(ctx context.Context, store func([]BlockProofs) error) (failures error) {
+	t.writer.Lock()
+	// After a rename by rewriteFile, only a suspect may hold the proofs that are in memory.
+	if t.writer.isUnread || len(t.writer.suspectPaths) > 0 && t.writer.end == 0 {
+		failures = t.rewriteFile(nil)
+	}
+	paths := slices.Clone(t.writer.suspectPaths)
+	t.writer.Unlock()
+	if failures != nil {
+		return failures
+	}
+	for _, path := range paths {
+		kept, _, err := t.readFile(ctx, path, nil)
+		if err == nil {
+			err = store(listProofs(kept))
+		}
+		if err == nil {
+			err = ignoreNotExist(os.Remove(path))
+		}
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		t.writer.Lock()
+		isDeleted := func(other string) bool { return other == path }
+		t.writer.suspectPaths = slices.DeleteFunc(t.writer.suspectPaths, isDeleted)
+		t.writer.Unlock()
+	}
+	return failures
+}
+
+// setAsideUnreadFile precedes the replacement of the file.
+func (t *Tail) setAsideUnreadFile() error {
+	if !t.writer.isUnread {
+		return nil
+	}
+	path := filepath.Join(filepath.Dir(t.path), formatSuspectName(TailName))
+	if err := os.Rename(t.path, path); ignoreNotExist(err) != nil {
+		return err
+	}
+	t.writer.isUnread, t.writer.suspectPaths = false, append(t.writer.suspectPaths, path)
+	return t.disk.SyncPath(filepath.Dir(t.path))
+}
+
+// readFile reads the disk: after a failed sync, the page cache holds records that no later sync writes. With
+// diskio.ErrReadFailed it returns the readable entries.
+func (t *Tail) readFile(
 	ctx context.Context, path string, pace diskio.Pacer,
 ) (entries map[uint64]tailEntry, isDamaged bool, _ error) {
 	entries = map[uint64]tailEntry{}
-	file, err := diskio.OpenUncached(ctx, path, pace)
-	if err != nil {
+	file, err := t.disk.OpenUncached(ctx, path, pace)
+	if diskio.IsUnreadable(err) {
+		return entries, false, fmt.Errorf("%w: %w", diskio.ErrReadFailed, err)
+	} else if err != nil {
 		return entries, false, ignoreNotExist(err)
 	}
 	defer file.Close()
@@ -84,7 +171,7 @@ func readTailFile(
 		addTailEntries(entries, added)
 		offset = int64(diskio.RoundUpToPage(int(end)))
 	}
-	return entries, isDamaged, ctx.Err()
+	return entries, isDamaged, cmp.Or(ctx.Err(), file.Failure)
 }
 
 func addTailEntries(entries map[uint64]tailEntry, added []BlockProofs) {
@@ -198,6 +285,9 @@ func (t *Tail) rewriteFile(added []BlockProofs) error {
 	}
 	// After a failure, the path may name either file.
 	t.writer.end = 0
+	if err := t.setAsideUnreadFile(); err != nil {
+		return err
+	}
 	err := t.disk.WriteFile(t.path, func(output io.Writer) error {
 		_, err := output.Write(contents)
 		return err
@@ -234,8 +324,9 @@ func (t *Tail) remove(isObsolete func(BlockProofs) bool) error {
 // Scrub writes the file again if the disk has lost any proof, and reports whether it had.
 func (t *Tail) Scrub(ctx context.Context, pace diskio.Pacer) (isDamaged bool, _ error) {
 	expected := t.cloneEntries()
-	stored, _, err := readTailFile(ctx, t.path, pace)
-	if err != nil {
+	// The memory holds whatever a failed read hides.
+	stored, _, err := t.readFile(ctx, t.path, pace)
+	if err != nil && !errors.Is(err, diskio.ErrReadFailed) {
 		return false, err
 	}
 	t.writer.Lock()

@@ -63,13 +63,13 @@ func (c *conversion) convertIndexFiles(directory string) error {
 
 // earlierIndexFile is an index file of version 1 or 2.
 type earlierIndexFile struct {
-	file      *os.File
+	file      *diskio.File
 	blocks    history.Range
 	itemCount int64
 }
 
 func (c *conversion) convertIndexFile(path string, blocks history.Range) error {
-	file, err := os.Open(path)
+	file, err := c.Disk.Open(path)
 	if err != nil {
 		return err
 	}
@@ -79,8 +79,9 @@ func (c *conversion) convertIndexFile(path string, blocks history.Range) error {
 		return err
 	}
 	earlier := earlierIndexFile{file: file, blocks: blocks}
-	if !earlier.readFooter(info.Size()) {
-		return nil
+	isEarlier, err := earlier.readFooter(info.Size())
+	if !isEarlier {
+		return err
 	}
 	c.Logger.Info("converting an index file", "path", path)
 	unverifiedHeight, err := earlier.findVersion1Height()
@@ -93,16 +94,20 @@ func (c *conversion) convertIndexFile(path string, blocks history.Range) error {
 }
 
 // readFooter reports whether the file has an intact footer of an earlier version.
-func (f *earlierIndexFile) readFooter(fileBytes int64) bool {
+func (f *earlierIndexFile) readFooter(fileBytes int64) (bool, error) {
 	var footer [indexFooterBytes]byte
+	if fileBytes < indexFooterBytes {
+		return false, nil
+	}
 	if _, err := f.file.ReadAt(footer[:], fileBytes-indexFooterBytes); err != nil {
-		return false
+		return false, err
 	}
 	version := binary.BigEndian.Uint64(footer[8:])
 	blocks := history.Range{First: binary.BigEndian.Uint64(footer[16:]), Last: binary.BigEndian.Uint64(footer[24:])}
 	f.itemCount = int64(binary.BigEndian.Uint64(footer[32:]))
 	isIntact := binary.BigEndian.Uint32(footer[40:]) == diskio.ComputeChecksum(footer[:40])
-	return isIntact && string(footer[:8]) == indexMagic && version < history.RunFormatVersion && blocks == f.blocks
+	isEarlier := string(footer[:8]) == indexMagic && version < history.RunFormatVersion
+	return isIntact && isEarlier && blocks == f.blocks, nil
 }
 
 // readPages yields the encoded items of each page.
@@ -114,6 +119,10 @@ func (f *earlierIndexFile) readPages() iter.Seq2[[]byte, error] {
 		for pageIndex := int64(0); pageIndex*itemsPerPage < f.itemCount; pageIndex++ {
 			count := min(itemsPerPage, f.itemCount-pageIndex*itemsPerPage)
 			_, err := io.ReadFull(input, page)
+			if errors.Is(err, diskio.ErrReadFailed) {
+				yield(nil, err)
+				return
+			}
 			isIntact := err == nil && binary.BigEndian.Uint32(page) == diskio.ComputeChecksum(page[4:]) &&
 				int64(
 					binary.BigEndian.Uint32(page[4:]),

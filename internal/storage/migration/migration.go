@@ -3,10 +3,11 @@
 //
 // An archive without a manifest is converted. Each step can be repeated, and deletes no proof. The write of the
 // manifest is the commit point, after which the files that it replaces are deleted. So a migration that was killed
-// continues at the next start.
+// continues at the next start. So does one that a failed read has ended: what it could not read would be deleted.
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,15 +134,19 @@ func (c *conversion) openSegments() (err error) {
 	if c.tail, err = history.OpenTail(c.Directory, c.Disk); err != nil {
 		return err
 	}
+	if err := c.tail.CheckFullyRead(); err != nil {
+		return err
+	}
+	var failedRead error
 	c.blocks, err = history.OpenBlocks(c.getPath(datadir.BlocksName), history.BlocksOptions{
-		Verifier: c.Verifier, Logger: c.Logger, Disk: c.Disk,
+		Verifier: c.Verifier, Logger: c.Logger, Disk: c.Disk, IsStrict: true,
 		ReadProofs: func(number uint64) history.BlockProofs {
-			// An unreadable proof only keeps a block from being salvaged.
-			proofs, _ := c.earlier.Read(history.Range{First: number, Last: number})
+			proofs, err := c.earlier.Read(history.Range{First: number, Last: number})
+			failedRead = cmp.Or(failedRead, err)
 			return c.tail.Read(number).Merge(proofs[0])
 		},
 	})
-	if err != nil {
+	if err := cmp.Or(err, failedRead); err != nil {
 		return err
 	}
 	c.segments = history.NewSegments(c.blocks, c.tail)
@@ -149,7 +154,7 @@ func (c *conversion) openSegments() (err error) {
 }
 
 func (c *conversion) openIndex(name string) (*history.Index, error) {
-	options := history.IndexOptions{Logger: c.Logger, Disk: c.Disk}
+	options := history.IndexOptions{Logger: c.Logger, Disk: c.Disk, IsStrict: true}
 	if name != datadir.PrunedIndexName {
 		return history.OpenIndex(c.getPath(name), options)
 	}

@@ -123,8 +123,6 @@ func visitSlots[Value any](path string, slotBytes int, blocks history.Range, vis
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
-		case diskio.IsUnreadable(err):
-			continue
 		case err != nil:
 			return err
 		}
@@ -140,9 +138,7 @@ func visitSlots[Value any](path string, slotBytes int, blocks history.Range, vis
 // readCheckedFile returns the zero value if the file at path is absent or corrupt.
 func readCheckedFile[Value any](path string) (zero Value, _ error) {
 	contents, err := os.ReadFile(path)
-	if diskio.IsUnreadable(err) {
-		return zero, nil
-	} else if err != nil {
+	if err != nil {
 		return zero, ignoreNotExist(err)
 	}
 	var value Value

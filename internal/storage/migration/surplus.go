@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
@@ -34,14 +32,11 @@ func newSurplusCheck(c *conversion) (*surplusCheck, error) {
 		conversion: c, archivedHeight: c.blocks.GetCoverage().GetHeight(), laterEntries: map[common.Hash]bool{},
 	}
 	for _, path := range statefiles.ListSnapshotPaths(c.Directory) {
-		file, err := os.Open(path)
+		seal, err := statefiles.InspectSnapshotSeal(c.Disk, path, c.Genesis)
 		if err != nil {
 			return nil, err
 		}
-		if seal, err := ledger.ReadSnapshotSeal(file, c.Genesis); err == nil {
-			check.archivedHeight = max(check.archivedHeight, seal.Block)
-		}
-		_ = file.Close()
+		check.archivedHeight = max(check.archivedHeight, seal.Block)
 	}
 	if check.archivedHeight == 0 {
 		return nil, nil
@@ -49,13 +44,16 @@ func newSurplusCheck(c *conversion) (*surplusCheck, error) {
 	if c.EntriesDirectory == "" {
 		return check, nil
 	}
-	_, err := entrystore.Visit(c.EntriesDirectory, c.Logger, func(entry *chain.Entry) {
+	contents, err := entrystore.Visit(c.EntriesDirectory, c.Logger, func(entry *chain.Entry) {
 		if entry.Block > check.archivedHeight {
 			check.laterEntries[entry.Hash] = true
 			check.entriesHeight = max(check.entriesHeight, entry.Block)
 		}
 	})
-	return check, err
+	if err != nil {
+		return nil, err
+	}
+	return check, contents.ReadFailure
 }
 
 // removeForeignIndex deletes the items of the blocks that do not exist yet, that differ from the stored block, or that

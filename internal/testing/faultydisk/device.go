@@ -1,4 +1,4 @@
-// Package faultydisk simulates the disk under a real directory: it fills up, fails syncs, and loses power.
+// Package faultydisk simulates the disk under a real directory: it fills up, fails reads and syncs, and loses power.
 //
 // Reads, renames and deletions go to the real files, which play the page cache. The device records what each sync has
 // made durable. A power loss builds a new directory from that, with a seeded choice of the later changes.
@@ -48,8 +48,9 @@ type Device struct {
 		remainingCount int
 		fault          Fault
 		// image is the directory that a power loss builds.
-		image      string
-		isPowerOff bool
+		image        string
+		isPowerOff   bool
+		isUnreadable ReadFault
 	}
 }
 
@@ -91,6 +92,26 @@ func (d *Device) Inject(fault Fault, operationCount int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.mu.fault, d.mu.remainingCount = fault, operationCount
+}
+
+// ReadFault reports whether a read of byteCount bytes at offset of the file at path fails.
+type ReadFault func(path string, offset int64, byteCount int) bool
+
+// FailReads applies fault to all reads until the next call. nil ends the fault. No byte changes.
+func (d *Device) FailReads(fault ReadFault) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mu.isUnreadable = fault
+}
+
+// CheckRead implements diskio.Device.
+func (d *Device) CheckRead(file *os.File, offset int64, byteCount int) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.mu.isUnreadable != nil && d.mu.isUnreadable(file.Name(), offset, byteCount) {
+		return &fs.PathError{Op: "read", Path: file.Name(), Err: syscall.EIO}
+	}
+	return nil
 }
 
 // IsPowerOff reports whether the image has been built.

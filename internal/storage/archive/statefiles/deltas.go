@@ -193,7 +193,7 @@ func (s *Files) applyDeltas(ctx context.Context, current *state, deltas []deltaF
 		if ctx.Err() != nil {
 			return index, ctx.Err()
 		}
-		file, err := diskio.OpenSequential(s.getDeltaPath(delta))
+		file, err := s.options.Disk.OpenSequential(s.getDeltaPath(delta))
 		if err != nil {
 			return index, err
 		}

@@ -48,7 +48,7 @@ type GatewayState struct {
 func OpenGatewayState(options Options, minAccountCount int) (*GatewayState, error) {
 	opened := &GatewayState{minAccountCount: minAccountCount, queue: make(chan *chain.Block, maxQueuedGatewayBlocks)}
 	err := opened.open(options, 1)
-	if err != nil {
+	if err != nil && !diskio.IsUnreadable(err) {
 		opened.options.Logger.Warn("stored state cannot be opened; deleting it", "error", err)
 		if err = os.RemoveAll(options.Directory); err == nil {
 			err = opened.open(options, 1)
@@ -66,9 +66,10 @@ func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entr
 	if err == nil {
 		err = g.fastForward(ctx, &restored, true)
 	}
-	if err != nil && ctx.Err() == nil && g.Height.Load() > 0 {
+	// Until a producer has supplied its state, the stored blocks may be the evidence for a recovery.
+	isReplaced := err != nil && ctx.Err() == nil && g.Height.Load() > 0
+	if isReplaced {
 		g.options.Logger.Warn("stored state is not used; deleting it", "reason", err)
-		g.removeFiles()
 	}
 	for progress := newProgressLog(g.options.Logger); err != nil; {
 		if restored.ledger, restored.seal, err = g.DownloadSnapshot(ctx); err == nil {
@@ -84,7 +85,8 @@ func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entr
 			}
 		}
 	}
-	if g.isStored.Store(restored.ledger.AccountCount() >= g.minAccountCount); !g.isStored.Load() {
+	g.isStored.Store(restored.ledger.AccountCount() >= g.minAccountCount)
+	if isReplaced || !g.isStored.Load() {
 		g.removeFiles()
 	}
 	g.Height.Store(restored.seal.Block)
@@ -108,7 +110,7 @@ func (g *GatewayState) loadConfirmedState(ctx context.Context) (state, error) {
 	if err := g.checkLag(g.getPeerStatus(ctx, PeerStatusTimeout), g.DurableHeight()); err != nil {
 		return state{}, err
 	}
-	loaded, err := g.loadState(ctx)
+	loaded, _, err := g.loadState(ctx)
 	if err != nil {
 		return state{}, err
 	}

@@ -2,11 +2,14 @@ package statefiles
 
 import (
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
@@ -40,4 +43,19 @@ func (s *Files) ImportSnapshot(path string, height uint64) error {
 		return err
 	}
 	return s.snapshots.commit(file, height)
+}
+
+// InspectSnapshotSeal returns the seal of the snapshot at path, or the zero position if that is corrupt.
+func InspectSnapshotSeal(disk diskio.Disk, path string, genesis *chain.Genesis) (chain.Position, error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return chain.Position{}, err
+	}
+	defer file.Close()
+	reader := &diskio.TrackedReader{Reader: io.NewSectionReader(file, 0, math.MaxInt64)}
+	seal, err := ledger.ReadSnapshotSeal(reader, genesis)
+	if err != nil {
+		return chain.Position{}, reader.Failure
+	}
+	return seal.Position(), nil
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
@@ -72,6 +74,8 @@ func (s *Files) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, erro
 }
 
 func (s *Files) restoreOnce(ctx context.Context) (state, error) {
+	// loadCompleteState reports what stays unreadable.
+	_ = s.Blocks.Recheck(ctx)
 	expectedHeight, timeout := s.DurableHeight(), PeerStatusTimeout
 	if expectedHeight == 0 || s.options.NeedsSnapshot {
 		timeout = requiredStatusTimeout
@@ -84,9 +88,9 @@ func (s *Files) restoreOnce(ctx context.Context) (state, error) {
 		}
 		s.options.Logger.Warn("snapshot download failed; starting from the local disk", "error", err)
 	}
-	local, err := s.loadState(ctx)
+	local, minHeight, err := s.loadCompleteState(ctx)
 	if err != nil && s.options.Remote != nil {
-		downloaded, downloadErr := s.downloadState(ctx, 0)
+		downloaded, downloadErr := s.downloadState(ctx, minHeight)
 		if downloadErr == nil {
 			return downloaded, nil
 		}
@@ -168,9 +172,46 @@ func readState(reader io.Reader, source string, genesis *chain.Genesis, logger *
 	return state{accounts, seal}, err
 }
 
-// loadState replays the stored blocks onto the newest base that works.
-func (s *Files) loadState(ctx context.Context) (state, error) {
-	var failures error
+// loadCompleteState is loadState that fails if a failed read has kept it from the newest state of the disk. A producer
+// that started there would take that state for all that it has. A peer's snapshot from minHeight on is an improvement.
+func (s *Files) loadCompleteState(ctx context.Context) (_ state, minHeight uint64, _ error) {
+	s.reinstateSnapshots(ctx)
+	loaded, unreadHeight, err := s.loadState(ctx)
+	if err != nil {
+		return state{}, 0, err
+	}
+	next := loaded.seal.Block + 1
+	isHidden := unreadHeight >= next || s.Blocks.GetUnreadableCoverage().Covers(next, next)
+	if !isHidden || s.options.HasEntriesFrom != nil && s.options.HasEntriesFrom(loaded.seal) {
+		return loaded, 0, nil
+	}
+	loaded.ledger.Close()
+	return state{}, loaded.seal.Block, fmt.Errorf("the stored state after block %d: %w", next-1, diskio.ErrReadFailed)
+}
+
+// reinstateSnapshots takes back each intact snapshot that was set aside and that no newer one has replaced, once in a
+// process. An earlier release set a snapshot aside for any error.
+func (s *Files) reinstateSnapshots(ctx context.Context) {
+	for _, height := range s.snapshots.listUnusableHeights() {
+		if height <= s.GetSnapshotHeight() || slices.Contains(s.recheckedHeights, height) {
+			continue
+		}
+		path := s.snapshots.getPath(height)
+		damage, err := s.verifyFile(ctx, path+unusableSuffix, nil, ledger.VerifySnapshot)
+		if err != nil || errors.Is(damage, diskio.ErrReadFailed) {
+			continue
+		}
+		s.recheckedHeights = append(s.recheckedHeights, height)
+		if damage == nil {
+			err := s.snapshots.reinstate(height)
+			s.options.Logger.Info("a snapshot is intact; using it again", "path", path, "rename_error", err)
+		}
+	}
+}
+
+// loadState replays the stored blocks onto the newest base that works. unreadHeight is that of the newest snapshot that
+// it could not read, or 0.
+func (s *Files) loadState(ctx context.Context) (_ state, unreadHeight uint64, failures error) {
 	for _, base := range s.snapshots.listBases() {
 		start, path := time.Now(), s.snapshots.getPath(base.height)
 		if base.height == 0 {
@@ -180,30 +221,39 @@ func (s *Files) loadState(ctx context.Context) (state, error) {
 		if err == nil {
 			s.options.Logger.Info("restored state",
 				"snapshot", base.height, "block", loaded.seal.Block, "duration", time.Since(start))
-			return loaded, nil
+			return loaded, unreadHeight, nil
 		}
 		if ctx.Err() != nil {
-			return state{}, ctx.Err()
+			return state{}, 0, ctx.Err()
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", path, err))
-		if base.height != 0 {
+		switch {
+		case base.height == 0:
+		case errors.Is(err, diskio.ErrReadFailed):
+			s.options.Logger.Error("snapshot is unreadable; it is kept", "path", path, "error", err)
+			unreadHeight = max(unreadHeight, base.height)
+		default:
 			s.options.Logger.Error("snapshot is unusable; renaming it", "path", path+unusableSuffix, "error", err)
 			failures = errors.Join(failures, s.snapshots.setAside(base.height))
+			s.recheckedHeights = append(s.recheckedHeights, base.height)
 		}
 	}
-	return state{}, failures
+	return state{}, unreadHeight, failures
 }
 
 func (s *Files) loadBase(path string, height uint64) (state, error) {
-	file, err := diskio.OpenSequential(path)
-	if err != nil {
+	file, err := s.options.Disk.OpenSequential(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return state{}, err
+	} else if err != nil {
+		return state{}, fmt.Errorf("%w: %w", diskio.ErrReadFailed, err)
 	}
 	defer file.Close()
-	loaded, err := readState(file, path, s.options.Genesis, s.options.Logger)
+	reader := &diskio.TrackedReader{Reader: file}
+	loaded, err := readState(reader, path, s.options.Genesis, s.options.Logger)
 	if err == nil && loaded.seal.Block != height {
 		loaded.ledger.Close()
 		return state{}, fmt.Errorf("snapshot is at block %d, expected %d", loaded.seal.Block, height)
 	}
-	return loaded, err
+	return loaded, reader.Classify(err)
 }

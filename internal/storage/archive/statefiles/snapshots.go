@@ -118,6 +118,29 @@ func (s *snapshotSet) setAside(height uint64) error {
 	return s.refresh()
 }
 
+// listUnusableHeights returns the heights of the snapshots that were set aside, newest first.
+func (s *snapshotSet) listUnusableHeights() (heights []uint64) {
+	// A directory that cannot be read has none to take back.
+	entries, _ := os.ReadDir(s.directory)
+	for _, entry := range slices.Backward(entries) {
+		var height uint64
+		if _, err := fmt.Sscanf(entry.Name(), "%d.snapshot"+unusableSuffix, &height); err == nil {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
+// reinstate undoes setAside.
+func (s *snapshotSet) reinstate(height uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := diskio.RenameDurably(s.getPath(height)+unusableSuffix, s.getPath(height)); err != nil {
+		return err
+	}
+	return s.refresh()
+}
+
 // removeAll deletes every snapshot, and those that were set aside.
 func (s *snapshotSet) removeAll() error {
 	s.mu.Lock()

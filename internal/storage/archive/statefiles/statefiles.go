@@ -82,6 +82,9 @@ type Options struct {
 	NeedsSnapshot bool
 	// HandleDownload is called when a producer has downloaded the snapshot at height.
 	HandleDownload func(ctx context.Context, height uint64)
+	// HasEntriesFrom reports whether a producer's entry store reaches back to seal, so that it needs no later block of
+	// the archive. It may be nil.
+	HasEntriesFrom func(seal *chain.Entry) bool
 	// ReadProofs is described at history.BlocksOptions.
 	ReadProofs func(number uint64) history.BlockProofs
 	Disk       diskio.Disk
@@ -100,6 +103,8 @@ type Files struct {
 	// snapshotJitter is the fraction by which snapshots come early, so that those of several nodes do not coincide.
 	snapshotJitter float64
 	writeLimiter   *rate.Limiter
+	// recheckedHeights holds the unusable snapshots that Restore has read.
+	recheckedHeights []uint64
 	// lastDelta is the newest delta that this process has saved, or nil. Only RunDeltas uses it.
 	lastDelta *ledger.Delta
 	// deltaBytes is the size of the stored deltas.

@@ -37,6 +37,8 @@ type Conn struct {
 	// writerDone ends when the close frame has been written or dropped.
 	writerDone  sync.WaitGroup
 	queuedBytes atomic.Int64
+	// isWithholding is set by handlePong.
+	isWithholding atomic.Bool
 	// The goroutine that has the right to write owns these: the frames that it writes, whether
 	// tcp has kept bytes that the socket did not accept, and whether runWriter has failed to write.
 	writing        []frame

@@ -38,7 +38,8 @@ const (
 type forwarder struct {
 	replicas []Replica
 	// links has an element for each replica. A link is nil until it has delivered a response.
-	links [][linkClassCount]atomic.Pointer[replicaLink]
+	links      [][linkClassCount]atomic.Pointer[replicaLink]
+	withholder withholder
 }
 
 var errNoReplica = Errorf(CodeUnavailable, "unavailable: this gateway has no ledger, and reaches no gateway with one; "+

@@ -50,7 +50,7 @@ func (f *forwarder) forwardSubscription(call *Call) ([]byte, error) {
 			})
 		}
 		if err != nil {
-			_ = source.Close()
+			f.withholder.closeSource(source)
 		}
 		return result, err
 	}
@@ -76,6 +76,8 @@ func (c *Call) subscribeAt(target candidate) (*websocket.Conn, gjson.Result, err
 		return nil, gjson.Result{}, err
 	}
 	source.SetReadLimit(int64(session.server.options.Limits.MaxConnectionQueueBytes))
+	withholder := &session.server.forwarder.withholder
+	withholder.add(source)
 	keepOpen := context.AfterFunc(ctx, func() { _ = source.Close() })
 	var response []byte
 	err = source.WriteMessage(websocket.TextMessage, c.appendRequest(nil))
@@ -83,7 +85,7 @@ func (c *Call) subscribeAt(target candidate) (*websocket.Conn, gjson.Result, err
 		_, response, err = source.ReadMessage()
 	}
 	if !keepOpen() || err != nil {
-		_ = source.Close()
+		withholder.closeSource(source)
 		return nil, gjson.Result{}, errors.Join(err, ctx.Err())
 	}
 	return source, gjson.ParseBytes(response), nil
@@ -91,7 +93,7 @@ func (c *Call) subscribeAt(target candidate) (*websocket.Conn, gjson.Result, err
 
 // relay passes on the messages of source, and then its reason for closing. linkContext ends with the replica's link.
 func (s *Subscription) relay(linkContext context.Context, source *websocket.Conn) {
-	closeSource := func() { _ = source.Close() }
+	closeSource := func() { s.conn.server.forwarder.withholder.closeSource(source) }
 	defer closeSource()
 	defer context.AfterFunc(s.ctx, closeSource)()
 	defer context.AfterFunc(linkContext, closeSource)()

@@ -248,3 +248,18 @@ func TestSubscriptionPastTheLimitOpensNoConnection(t *testing.T) {
 	}
 	require.EqualValues(t, maxCount, dialCount.Load())
 }
+
+func TestReplicaLearnsWhenToWithholdPreconfirmations(t *testing.T) {
+	replica := startTestReplica(t, "first", Options{})
+	light := startLightServer(t, Options{}, 1, replica)
+	var mustWithhold atomic.Bool
+	mustWithhold.Store(true)
+	light.WithholdPreconfirmationsWhile(mustWithhold.Load)
+	light.dial(t).call(buildRequest("1", "test_subscribe", ""))
+	conn := (<-replica.subscriptions).Conn()
+	require.True(t, conn.WithholdsPreconfirmations(), "the state precedes the request")
+	for _, expected := range []bool{false, true} {
+		mustWithhold.Store(expected)
+		require.Eventually(t, func() bool { return conn.WithholdsPreconfirmations() == expected }, time.Minute, time.Millisecond)
+	}
+}

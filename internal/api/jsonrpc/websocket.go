@@ -136,5 +136,8 @@ func (s *session) handleControlFrame(header ws.Header, reader io.Reader) error {
 	if header.OpCode == ws.OpPing {
 		s.conn.enqueuePong(bytes.Clone(payload))
 	}
+	if header.OpCode == ws.OpPong {
+		s.conn.handlePong(payload)
+	}
 	return nil
 }

@@ -141,6 +141,9 @@ func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, publi
 			break
 		}
 	}
+	if reader.isWithholding() {
+		return false, f.mu.current.withoutPreconfirmations(), f.mu.sealed.GetChannel()
+	}
 	if reader.at == f.mu.at {
 		reader.isBusy = false
 		f.mu.members.add(reader)
@@ -298,6 +301,9 @@ func (f *feed) broadcastLocked(next event) error {
 func (f *feed) deliverLocked(member *subscriber, payload []byte, after position) {
 	switch {
 	case member.isOverflowed:
+	case member.isWithholding():
+		member.isOverflowed = true
+		f.mu.overflowed = append(f.mu.overflowed, member)
 	case member.hasFullQueue() || f.isBurstLocked(member):
 		member.isOverflowed, member.isBusy = true, true
 		f.mu.overflowed = append(f.mu.overflowed, member)
@@ -358,9 +364,13 @@ func (f *feed) sendHeartbeatsLocked(now time.Time) {
 	withCheckpoint := f.encoding.encodeHeartbeat(f.mu.current, f.cursors.formatCursor(f.mu.at))
 	for _, shard := range due {
 		for reader := range shard {
-			if reader.isMember() {
+			switch isWithholding := reader.isWithholding(); {
+			case reader.isMember() && !isWithholding:
 				f.deliverLocked(reader, withCheckpoint, f.mu.at)
-			} else if !reader.hasFullQueue() {
+			case reader.hasFullQueue():
+			case isWithholding:
+				f.queueLocked(reader, f.encoding.encodeHeartbeat(f.mu.current.withoutPreconfirmations(), ""))
+			default:
 				f.queueLocked(reader, plain)
 			}
 		}

@@ -115,6 +115,9 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		if request.isFromTail() {
 			// The first checkpoint lets a reader resume before it has seen any event.
 			current, _ := s.observer.takeSnapshot()
+			if reader.isWithholding() {
+				current = current.withoutPreconfirmations()
+			}
 			_ = subscription.Notify(feed.encoding.encodeHeartbeat(current, feed.cursors.formatCursor(start)))
 		}
 		feed.add(reader)

@@ -18,6 +18,12 @@ type snapshot struct {
 	freshness chainview.Freshness
 }
 
+// withoutPreconfirmations returns the snapshot of a gateway with the same view that cannot reach the log.
+func (s snapshot) withoutPreconfirmations() snapshot {
+	s.freshness.Preconfirming = false
+	return s
+}
+
 // getPreconfirmedLength returns the number of tail entries that may be served as preconfirmed.
 func (s snapshot) getPreconfirmedLength() int {
 	if !s.freshness.Preconfirming {

@@ -72,3 +72,7 @@ func (s *subscriber) disconnect(reason, message string) {
 		conn.Close(message)
 	}
 }
+
+// isWithholding reports whether the subscriber is a light gateway without the log. It then gets the events of a
+// snapshot that is not preconfirming, so it cannot be a member of the feed.
+func (s *subscriber) isWithholding() bool { return s.subscription.Conn().WithholdsPreconfirmations() }

@@ -25,10 +25,11 @@ var lightMethods = []string{
 // withheldProofPollInterval is the pause before a replica is asked again for a proof that may be served.
 const withheldProofPollInterval = 100 * time.Millisecond
 
-// ForwardToReplicas makes server that of a light gateway. While backend is not preconfirming, no read shows a
-// preconfirmation, although the replica may reach the log.
+// ForwardToReplicas makes server that of a light gateway. While backend is not preconfirming, no read or
+// subscription shows a preconfirmation, although the replica may reach the log.
 func ForwardToReplicas(server *jsonrpc.Server, backend chainview.Backend, replicas []jsonrpc.Replica) {
 	server.ForwardMethods(replicas, lightMethods...)
+	server.WithholdPreconfirmationsWhile(func() bool { return !backend.GetFreshness().Preconfirming })
 	filter := preconfirmationFilter{backend}
 	server.WrapForwarded("zanzibar_getTransactionStatus", filter.wrapStatus)
 	server.WrapForwarded("zanzibar_getPreconfirmation", func(forward jsonrpc.Handler) jsonrpc.Handler {

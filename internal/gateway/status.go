@@ -35,9 +35,19 @@ var (
 
 // GetLocalStatus reads the replica and the tracked payments. It is safe for concurrent readers between steps.
 func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatus {
+	return m.GetLocalStatusInScope(now, hash, chainview.IntentScope{})
+}
+
+// GetLocalStatusInScope is GetLocalStatus, with the status of an absent hash for an intent ID outside scope.
+func (m *Machine) GetLocalStatusInScope(now monotime.Time, hash common.Hash, scope chainview.IntentScope) LocalStatus {
 	local := LocalStatus{UnindexedHeight: m.replica.GetUnindexedHeight(), Proofs: m.GetProofs(), view: m.replica.View()}
 	freshness := local.Proofs.Evaluate(now)
-	local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
+	if m.replica.IsHiddenIntent(hash, scope) {
+		local.Record.Status = chainview.StatusUnknown
+		local.IsComplete = local.UnindexedHeight == 0
+	} else {
+		local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
+	}
 	local.Record.FinalHeight = local.view.Final.Block
 	local.Record.FinalTimestamp = local.view.Final.Seal().Header.Time
 	local.Record.HasQuorum = freshness.Final

@@ -1,6 +1,8 @@
 package lookupguard
 
 import (
+	"encoding/binary"
+	"hash/maphash"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -74,8 +76,25 @@ func (f *hashFilter) addPrefixes(prefixes []hashindex.Prefix) {
 	}
 }
 
+// intentSeed keeps clients from computing a hash that has the filter's key of an intent ID.
+var intentSeed = maphash.MakeSeed()
+
+// getIntentPrefix returns the filter's key for the lookups of an intent ID by sender, or by an operator if that is zero.
+func getIntentPrefix(intentID *common.Hash, sender *common.Address) (prefix hashindex.Prefix) {
+	type intentKey struct {
+		intentID common.Hash
+		sender   common.Address
+	}
+	binary.LittleEndian.PutUint64(prefix[:], maphash.Comparable(intentSeed, intentKey{*intentID, *sender}))
+	return prefix
+}
+
 func (f *hashFilter) mayContain(hash *common.Hash) bool {
-	bucketIndex, bitNumbers := locateBits(hashindex.GetPrefix(hash))
+	return f.mayContainPrefix(hashindex.GetPrefix(hash))
+}
+
+func (f *hashFilter) mayContainPrefix(prefix hashindex.Prefix) bool {
+	bucketIndex, bitNumbers := locateBits(prefix)
 	return slices.ContainsFunc(f.generations, func(generation []bucket) bool {
 		for index, word := range &generation[bucketIndex] {
 			if word>>(bitNumbers>>(6*index)%64)&1 == 0 {

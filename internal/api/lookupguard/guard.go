@@ -8,12 +8,12 @@ package lookupguard
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
@@ -35,6 +35,8 @@ type Source interface {
 // Guard is safe for concurrent use. Until Follow runs it knows no payment.
 type Guard struct {
 	queue *Queue
+	// isPrivate is set if lookups may have a restricted chainview.IntentScope.
+	isPrivate bool
 
 	mu struct {
 		sync.RWMutex
@@ -49,8 +51,11 @@ type Guard struct {
 const MinBytes = 2 * generationBytes
 
 // New returns an empty guard, which allocates up to about maxBytes as payments arrive. maxBytes is at least MinBytes.
-func New(maxBytes int) *Guard {
-	guard := &Guard{queue: NewQueue("history lookups", lookupSlotCount, laneSlotCount)}
+func New(maxBytes int) *Guard { return NewForAccess(maxBytes, false) }
+
+// NewForAccess is New for a node that may be private.
+func NewForAccess(maxBytes int, isPrivate bool) *Guard {
+	guard := &Guard{queue: NewQueue("history lookups", lookupSlotCount, laneSlotCount), isPrivate: isPrivate}
 	guard.mu.filter = newHashFilter(maxBytes / generationBytes)
 	return guard
 }
@@ -90,11 +95,15 @@ func (g *Guard) addNewBlocks(ctx context.Context, source Source) {
 
 func (g *Guard) addBlock(block *chain.Block) {
 	for _, entry := range block.Entries {
-		intentIDs, _ := entry.Records().ListIntents()
+		intentIDs, rows := entry.Records().ListIntents()
 		g.mu.Lock()
 		g.mu.filter.addPrefixes(entry.Records().HashPrefixes())
 		for index := range intentIDs {
-			g.mu.filter.add(hashindex.GetPrefix(&intentIDs[index]))
+			g.mu.filter.add(getIntentPrefix(&intentIDs[index], new(common.Address)))
+			if g.isPrivate {
+				sender, _ := entry.Records().GetParties(rows[index])
+				g.mu.filter.add(getIntentPrefix(&intentIDs[index], sender))
+			}
 		}
 		g.mu.Unlock()
 	}
@@ -119,10 +128,24 @@ const (
 
 // GetPresence tells whether a final block up to the height through holds the payment with hash.
 func (g *Guard) GetPresence(hash common.Hash, through uint64) Presence {
+	return g.GetPresenceInScope(hash, through, chainview.IntentScope{})
+}
+
+// GetPresenceInScope is GetPresence for a lookup that finds only the intent IDs of scope.
+func (g *Guard) GetPresenceInScope(hash common.Hash, through uint64, scope chainview.IntentScope) Presence {
+	senders := scope.Senders
+	if !scope.IsRestricted || !g.isPrivate {
+		senders = []common.Address{{}}
+	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
+	mayBeIntent := func(sender common.Address) bool {
+		// A token for the zero address must not get the key of all senders.
+		isAllowed := sender != common.Address{} || !scope.IsRestricted || !g.isPrivate
+		return isAllowed && g.mu.filter.mayContainPrefix(getIntentPrefix(&hash, &sender))
+	}
 	switch {
-	case g.mu.filter.mayContain(&hash):
+	case g.mu.filter.mayContain(&hash) || slices.ContainsFunc(senders, mayBeIntent):
 		return Likely
 	case g.mu.hasGap || g.mu.filter.hasEvicted || g.mu.height < through:
 		return Unlikely

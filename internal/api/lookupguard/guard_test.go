@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -141,4 +142,25 @@ func TestLookupsOfManyConnectionsAreBounded(t *testing.T) {
 		require.ErrorIs(t, err, chainview.ErrUnavailable)
 		require.ErrorContains(t, err, "the node runs 256 at once")
 	})
+}
+
+// A lookup that the filter lets through takes a round trip to a producer, which would confirm a guessed intent ID.
+func TestIntentIDIsAbsentOutsideTheScope(t *testing.T) {
+	source, sender, intentID := newSource(0), common.Address{1}, common.Hash{2}
+	raw := []byte{0x76, 1}
+	source.branch.AddPayments(&chain.Payment{
+		Raw: raw, Hash: chain.ComputeKeccak(raw), Sender: sender,
+		Effects: &effects.Effects{Sender: sender, FeePayer: sender, IntentID: intentID},
+	})
+	source.branch.Seal()
+	guard := NewForAccess(MinBytes, true)
+	guard.addNewBlocks(t.Context(), source)
+	getPresence := func(key common.Hash, senders ...common.Address) Presence {
+		return guard.GetPresenceInScope(key, 1, chainview.IntentScope{IsRestricted: true, Senders: senders})
+	}
+	require.Equal(t, Likely, guard.GetPresence(intentID, 1))
+	require.Equal(t, Likely, getPresence(intentID, common.Address{9}, sender))
+	require.Equal(t, Likely, getPresence(chain.ComputeKeccak(raw)))
+	require.Equal(t, Absent, getPresence(intentID))
+	require.Equal(t, Absent, getPresence(intentID, common.Address{9}, common.Address{}))
 }

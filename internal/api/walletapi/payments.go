@@ -121,7 +121,6 @@ func (a *api) getDetailedPayment(call *jsonrpc.Call, hash common.Hash, detail ch
 	request.Detail = detail
 	for range maxStatusAttempts {
 		record, err := a.backend.GetPayment(request, hash)
-		hideIntent(call.Grant(), hash, &record)
 		isPermanent := record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected
 		needsQuorum := slices.Contains(negativeStatuses, record.Status) && (detail != chainview.DetailContent || record.Unplaced == nil)
 		if err != nil || record.HasQuorum || isPermanent || call.IsProvisional() || !needsQuorum && !record.IsNewSoloView {

@@ -1,7 +1,6 @@
 package walletapi
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -24,18 +23,6 @@ func authorizePayment(call *jsonrpc.Call, payment *chain.Payment) error {
 		return call.Authorize(slices.Collect(payment.Parties())...)
 	}
 	return call.Authorize(payment.Sender, payment.To)
-}
-
-// hideIntent makes record unknown if the lookup of key has found an intent ID, and the caller is not its sender. Unlike
-// a hash, an intent ID does not depend on a signature, so others could guess it.
-func hideIntent(grant *access.Grant, key common.Hash, record *chainview.PaymentRecord) {
-	found := cmp.Or(record.Payment, record.Unplaced)
-	if found != nil && found.Hash != key && !grant.Covers(found.Sender) {
-		*record = chainview.PaymentRecord{
-			Status: chainview.StatusUnknown, FinalHeight: record.FinalHeight, FinalTimestamp: record.FinalTimestamp,
-			HasQuorum: record.HasQuorum,
-		}
-	}
 }
 
 // authorize returns an error unless the caller may read the account that the arguments name, if they name one.

@@ -20,6 +20,7 @@ var waitLimits = [...]chainview.WaitLimit{
 func newRequest(call *jsonrpc.Call) *chainview.Request {
 	return &chainview.Request{
 		Context: call.Context(), ArrivalTime: call.ArrivalTime(), ConnectionID: call.ConnectionID(), WaitLimit: waitLimits[call.Stage()],
+		IntentScope: chainview.IntentScope{IsRestricted: !call.Grant().IsOperator(), Senders: call.Grant().ListAddresses()},
 	}
 }
 

@@ -131,3 +131,17 @@ func (r *Replica) listVoidedSlots(hash common.Hash) []chain.Slot {
 	}
 	return slots
 }
+
+// IsHiddenIntent reports whether key is the intent ID of an applied or a displaced payment outside scope.
+func (r *Replica) IsHiddenIntent(key common.Hash, scope chainview.IntentScope) bool {
+	if !scope.IsRestricted {
+		return false
+	}
+	for _, list := range []*batchList{&r.index.slots.applied, &r.index.slots.displaced} {
+		if batch, row := list.find(&key); batch != nil {
+			sender, _ := batch.records.GetParties(row)
+			return !batch.records.HasHash(row, &key) && !scope.Includes(*sender)
+		}
+	}
+	return false
+}

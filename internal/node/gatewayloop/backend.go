@@ -39,7 +39,7 @@ type backend struct {
 func NewBackend(f *Loop) *backend {
 	b := &backend{
 		follower: f, barriers: newProbePacer(f, &f.barrierAt), reports: newProbePacer(f, &f.reportsAt),
-		lookups: lookupguard.New(int(f.getFilterBytes())),
+		lookups: lookupguard.NewForAccess(int(f.getFilterBytes()), f.TokenVerifier != nil),
 	}
 	b.certificates = newCertificateCache()
 	if f.ID.Role == wire.RoleGateway && !f.IsLightGateway() {

@@ -28,7 +28,7 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 	f, request := b.follower, chainview.GetRequest(ctx)
 	query := gateway.StatusQuery{Hash: hash, Detail: request.Detail, BarrierAt: b.getArrivalTime(request), HasLocalHistory: f.ID.Role == wire.RoleProducer}
 	var err error
-	if query.Local, err = b.getLocalStatus(hash); err != nil {
+	if query.Local, err = b.getLocalStatus(hash, request.IntentScope); err != nil {
 		return chainview.PaymentRecord{}, err
 	}
 	if request.Detail == chainview.DetailProof && b.isPreconfirmedInOpenBlock(&query) {
@@ -37,7 +37,11 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 	if !query.Local.IsComplete {
 		var final *chainview.PaymentRecord
 		// The node is running, so the read cannot fail.
-		_ = b.readReplica(func(r *replica.Replica) { final = r.GetCachedPayment(hash) })
+		_ = b.readReplica(func(r *replica.Replica) {
+			if !r.IsHiddenIntent(hash, request.IntentScope) {
+				final = r.GetCachedPayment(hash)
+			}
+		})
 		if final != nil {
 			query.RecordHistory(final, nil)
 		}
@@ -55,15 +59,15 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 			request.ArrivalTime = f.Clock.Start.Add(query.BarrierAt - f.Clock.Origin)
 			err = b.waitForProofs(request, chainview.Consistency{Provisional: true, Barrier: true})
 			// The node is running, so the read cannot fail.
-			local, _ := b.getLocalStatus(hash)
+			local, _ := b.getLocalStatus(hash, request.IntentScope)
 			query.RecordBarrier(local, err)
 		case gateway.StepWaitForQuorum:
 			err = b.waitForProofs(request, chainview.Consistency{Barrier: true})
-			local, _ := b.getLocalStatus(hash)
+			local, _ := b.getLocalStatus(hash, request.IntentScope)
 			query.RecordQuorum(local, err)
 		case gateway.StepWaitForReports:
 			err = b.waitForReports(request, query.BarrierAt)
-			local, _ := b.getLocalStatus(hash)
+			local, _ := b.getLocalStatus(hash, request.IntentScope)
 			query.RecordReports(local)
 		case gateway.StepSearchHistory:
 			var final *chainview.PaymentRecord
@@ -104,9 +108,9 @@ func (b *backend) isSoloViewNew() bool {
 	return f.Clock.Now()-monotime.Time(f.soloSince.Load()) < f.Genesis.Scale(newSoloViewDuration)
 }
 
-func (b *backend) getLocalStatus(hash common.Hash) (local gateway.LocalStatus, err error) {
+func (b *backend) getLocalStatus(hash common.Hash, scope chainview.IntentScope) (local gateway.LocalStatus, err error) {
 	f := b.follower
-	err = b.readReplica(func(*replica.Replica) { local = f.Machine.GetLocalStatus(f.Clock.Now(), hash) })
+	err = b.readReplica(func(*replica.Replica) { local = f.Machine.GetLocalStatusInScope(f.Clock.Now(), hash, scope) })
 	return local, err
 }
 
@@ -164,11 +168,16 @@ func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common
 
 // findUnindexedPayment returns a payment of the final blocks up to height through, or nil.
 func (b *backend) findUnindexedPayment(request chainview.Request, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
-	presence := b.lookups.GetPresence(hash, through)
+	presence := b.lookups.GetPresenceInScope(hash, through, request.IntentScope)
 	if presence == lookupguard.Absent {
 		return nil, nil
 	}
 	return lookUpHistory(b, request, presence, func(ctx context.Context) (*chainview.PaymentRecord, error) {
-		return b.follower.findFinalPayment(ctx, hash, through)
+		final, err := b.follower.findFinalPayment(chainview.WithIntentScope(ctx, request.IntentScope), hash, through)
+		// A producer of an earlier release ignores the scope.
+		if final != nil && request.IntentScope.Hides(hash, final.Payment) {
+			return nil, nil
+		}
+		return final, err
 	})
 }

@@ -48,6 +48,7 @@ type Request struct {
 	ConnectionID uint64
 	WaitLimit    WaitLimit
 	Detail       Detail
+	IntentScope  IntentScope
 }
 
 // GetRequest returns the request that ctx is, or the default one.

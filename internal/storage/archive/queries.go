@@ -95,7 +95,7 @@ func (s *Store) FindBlock(ctx context.Context, hash common.Hash, through uint64)
 func (s *Store) FindPayment(ctx context.Context, hash common.Hash, through uint64) (*archiveapi.PaymentLocation, error) {
 	return answerQuery(ctx, s, through,
 		func(local archiveapi.Lookups) (*archiveapi.PaymentLocation, error) {
-			return local.FindLocalPayment(hash, through)
+			return archiveapi.FindPaymentInScope(local, hash, through, chainview.GetIntentScope(ctx))
 		},
 		func(remote *archiveclient.Client) (*archiveapi.PaymentLocation, error) {
 			return remote.FindPayment(ctx, hash, through)

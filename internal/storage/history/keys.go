@@ -123,6 +123,7 @@ func (b *itemBuilder) addPayment(payment *chain.Payment, slot uint64) {
 	}
 	if intentID, hasIntentID := payment.GetIntentID(); hasIntentID {
 		b.addHash(&intentID, slot)
+		b.ends = append(b.ends, newIntentMarker(intentID, payment.Sender, slot))
 	}
 	b.hasRepeats = true
 	var previous common.Address

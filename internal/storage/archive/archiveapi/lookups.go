@@ -17,6 +17,8 @@ type Lookups interface {
 	ReadPaymentAt(slot chain.Slot) (*PaymentLocation, error)
 	FindLocalBlock(hash common.Hash, through uint64) (*BlockNumber, error)
 	FindLocalPayment(hash common.Hash, through uint64) (*PaymentLocation, error)
+	// IsForeignIntent is history.Index.IsForeignIntent for the indexes on the local disk.
+	IsForeignIntent(key common.Hash, block uint64, senders []common.Address) (bool, error)
 	FindLocalCertificates(slot chain.Slot, hash common.Hash) (*chain.BlockCertificates, error)
 	FindLocalPageStart(address common.Address, end chain.Slot, limit int) (*chain.Slot, error)
 	ReadPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*PaymentPage, error)

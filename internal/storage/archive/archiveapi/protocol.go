@@ -98,6 +98,8 @@ type Query struct {
 	// IncludesFinality makes each block of BlockMethod and RangeMethod be followed by its chain.FinalityCertificate, which may be incomplete.
 	// In a range, that too is its length in 4 big-endian bytes and its RLP.
 	IncludesFinality bool
+	// IntentScope applies to PaymentMethod. A request has it in a header: see SetIntentScope.
+	IntentScope chainview.IntentScope `rlp:"-"`
 }
 
 type Status struct {

@@ -136,6 +136,7 @@ func (p *producer) post(ctx context.Context, method string, requestBody []byte) 
 	if err == nil {
 		// The key with no value lets net/http repeat the request if an idle connection turns out to be closed.
 		request.Header["Idempotency-Key"] = nil
+		archiveapi.SetIntentScope(request.Header, chainview.GetIntentScope(ctx))
 		answer.Response, err = p.Client.Do(request) //nolint:bodyclose // response.close closes it.
 	}
 	if err != nil {

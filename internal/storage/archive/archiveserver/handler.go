@@ -110,7 +110,7 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 			return encodeAnswer(source.FindLocalBlock(q.Hash, q.Height))
 		},
 		archiveapi.PaymentMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
-			return encodeAnswer(source.FindLocalPayment(q.Hash, q.Height))
+			return encodeAnswer(archiveapi.FindPaymentInScope(source, q.Hash, q.Height, q.IntentScope))
 		},
 		archiveapi.CertificatesMethod: func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
 			return encodeAnswer(source.FindLocalCertificates(q.From, q.Hash))
@@ -154,6 +154,7 @@ func serveRequest(writer http.ResponseWriter, request *http.Request, serve func(
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, archiveapi.MaxQueryBytes))
 	if err == nil {
 		err = rlp.DecodeBytes(body, &arguments)
+		arguments.IntentScope = archiveapi.ParseIntentScope(request.Header)
 	}
 	if err != nil {
 		http.Error(writer, "malformed query: "+err.Error(), http.StatusBadRequest)

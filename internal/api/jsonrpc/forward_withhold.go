@@ -60,7 +60,7 @@ func (w *withholder) sendStateLocked(source *websocket.Conn, deadline time.Time)
 		payload = withholdPayload
 	}
 	if source.WriteControl(websocket.PongMessage, []byte(payload), deadline) != nil {
-		go source.Close() //nolint:errcheck // Closing a TLS connection may wait for the replica.
+		go source.Close() // Closing a TLS connection may wait for the replica.
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -61,6 +62,9 @@ type fakeCluster struct {
 	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
 	// A StatusUnknown from it is the answer of a node without a quorum.
 	interceptStatus func(hash common.Hash, isExecuted bool) (client.Status, error)
+	servesEstimates bool
+	// frozen holds the receivers whose payments are refused.
+	frozen map[common.Address]bool
 	// isFinalityStopped keeps every nonce that is not pending at 0.
 	isFinalityStopped atomic.Bool
 }
@@ -175,6 +179,10 @@ func (c *fakeCluster) execute(payment *chain.Payment) error {
 	if _, isExecuted := c.indexes[payment.Hash]; isExecuted {
 		return nil
 	}
+	isFrozen := func(call envelope.Call) bool { return c.frozen[call.To] }
+	if payment.Envelope != nil && slices.ContainsFunc(payment.Envelope.Calls, isFrozen) {
+		return errFrozen
+	}
 	// Execute sets Effects, and other clusters may hold the same payment.
 	err := c.accounts.Execute(new(*payment))
 	if refusal, _ := errors.AsType[*ledger.RefusalError](err); errors.Is(err, ledger.ErrNonceTooHigh) {
@@ -186,6 +194,34 @@ func (c *fakeCluster) execute(payment *chain.Payment) error {
 	c.sealLocked()
 	c.executed = append(c.executed, executedPayment{payment, c.getHeightLocked()})
 	return nil
+}
+
+type estimatedCall struct {
+	To    common.Address
+	Value hexutil.Big
+}
+
+// EstimateGas checks the sender's balance and the receivers.
+func (c *fakeCluster) EstimateGas(request struct {
+	estimatedCall
+	From  common.Address
+	Calls []estimatedCall
+}) (hexutil.Uint64, error) {
+	account := c.getAccount(request.From)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.servesEstimates {
+		return 0, nodeError{-32601, "method not found", nil}
+	}
+	for _, call := range append(request.Calls, request.estimatedCall) {
+		if account.Balance.ToBig().Cmp(call.Value.ToInt()) < 0 {
+			return 0, errInsufficientFunds
+		}
+		if c.frozen[call.To] {
+			return 0, errFrozen
+		}
+	}
+	return 21_000, nil
 }
 
 func (c *fakeCluster) getAccount(address common.Address) ledger.Account {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -13,6 +14,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
+
+// maxChainTimeLag exceeds the longest block interval.
+const maxChainTimeLag = 15 * time.Second
 
 // Result says what has become of a signed envelope. Exactly one of IsPaid, MayExecute and IsSafeToSignAgain is set.
 type Result struct {
@@ -82,13 +86,17 @@ func (c *Client) ResolveEnvelope(ctx context.Context, signed *SignedEnvelope) Re
 func (c *Client) repeatEnvelope(ctx context.Context, signed *SignedEnvelope) Result {
 	var lastError error
 	var refusals refusalCounter
+	startTime := time.Now()
 	for failureCount := 0; ; failureCount++ {
 		attempt := c.attemptSend(ctx, []signedPayment{signed})[0]
 		switch denial := refusals.countAttempt(c, attempt.err); {
 		case attempt.err == nil:
+			c.completePrunedReceipt(ctx, attempt.receipt, signed.hash)
 			return Result{IsPaid: true, Receipt: attempt.receipt}
 		case denial != nil:
 			return newOpenResult(signed, denial)
+		case signed.isAheadOfChainTime(attempt.err) && time.Since(startTime) < maxChainTimeLag:
+			lastError = attempt.err
 		case isDefinite(attempt.err) || errors.Is(attempt.err, ErrOutcomeUnknown):
 			c.learnBaseFee(attempt.err)
 			return Result{MayExecute: true, Err: attempt.err}
@@ -99,6 +107,30 @@ func (c *Client) repeatEnvelope(ctx context.Context, signed *SignedEnvelope) Res
 			return newOpenResult(signed, describeCancellation(ctx, lastError))
 		}
 	}
+}
+
+// completePrunedReceipt gives a receipt without a hash the one that was sent, if the pruned index has that one too.
+func (c *Client) completePrunedReceipt(ctx context.Context, receipt *Receipt, sentHash common.Hash) {
+	if receipt.Hash != (common.Hash{}) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*c.options.AttemptTimeout)
+	defer cancel()
+	status, err := c.GetPaymentStatus(ctx, sentHash)
+	if errors.Is(err, ErrPaymentPruned) || err == nil && status.Status == StatusFinal {
+		receipt.Hash = sentHash
+	}
+}
+
+// isAheadOfChainTime reports whether refusal calls the envelope not yet valid although it is by the local clock. The
+// timestamp of the open block is up to a block interval behind that.
+func (e *SignedEnvelope) isAheadOfChainTime(refusal error) bool {
+	if getCode(refusal) != CodeInvalidPayment || !strings.HasPrefix(refusal.Error(), rule.ErrNotYetValid.Error()) {
+		return false
+	}
+	now := convertBound(time.Now())
+	isTooLong := e.content.HasExpiringNonce() && e.content.ValidBefore > now+envelope.MaxExpiringNonceSeconds
+	return e.content.ValidAfter <= now && !isTooLong
 }
 
 // isPermanentRefusal reports whether a node says that the bytes that it refused can never execute.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"math/big"
 	"testing"
 	"time"
@@ -81,4 +82,63 @@ func TestReceivedAmountCountsOnlyItsAssetAndNoRefundOfAHold(t *testing.T) {
 	}}
 	require.EqualValues(t, 70, payment.ComputeReceived(merchant, client.NativeAsset).Int64())
 	require.EqualValues(t, 5, payment.ComputeReceived(merchant, asset).Int64())
+}
+
+func TestPaymentThatNamesTwoOrdersPaysEachOnlyItsOwnTransfers(t *testing.T) {
+	asset, buyer := effects.GetAssetAddress(1), common.Address{1}
+	payment := client.Payment{Transfers: []client.PaymentTransfer{
+		{From: buyer, To: merchant, Value: big.NewInt(95), Memo: []byte("a")},
+		{From: buyer, To: merchant, Value: big.NewInt(0), Memo: []byte("b")},
+		{From: buyer, To: merchant, Asset: asset, Value: big.NewInt(5), Memo: common.RightPadBytes([]byte("b"), 32)},
+		{From: merchant, To: buyer, Asset: asset, Value: big.NewInt(2)},
+	}}
+	require.EqualValues(t, 95, payment.ComputeReceivedWithMemo(merchant, client.NativeAsset, []byte("a")).Int64())
+	require.Zero(t, payment.ComputeReceivedWithMemo(merchant, client.NativeAsset, []byte("b")).Int64())
+	require.EqualValues(t, 3, payment.ComputeReceivedWithMemo(merchant, asset, []byte("b")).Int64())
+}
+
+func signMerchantEnvelope(t *testing.T, connection *client.Client, validity time.Duration) *client.SignedEnvelope {
+	unsigned := client.Envelope{Calls: merchantCalls, ValidBefore: time.Now().Add(validity)}
+	signed, err := connection.SignEnvelope(newContext(t), allocation.DeriveDevnetKey(0), unsigned)
+	require.NoError(t, err)
+	return signed
+}
+
+func TestReceiptOfAPrunedEnvelopeHasOnlyAHashThatExecuted(t *testing.T) {
+	for _, hasExecutedWithSentHash := range []bool{false, true} {
+		cluster := newFakeCluster()
+		cluster.intercept = func(*chain.Payment) error { return errPrunedMatch }
+		connection := newClient(t, cluster.startGateway(t, nil))
+		signed := signMerchantEnvelope(t, connection, time.Minute)
+		var expected common.Hash
+		if hasExecutedWithSentHash {
+			expected = signed.Hash()
+			cluster.interceptStatus = func(common.Hash, bool) (client.Status, error) { return "", errPrunedMatch }
+		}
+		result := connection.SendEnvelope(newContext(t), signed)
+		require.True(t, result.IsPaid)
+		require.Equal(t, expected, result.Receipt.Hash)
+	}
+}
+
+func TestProvisionalReceiptIsNotPaid(t *testing.T) {
+	signed := signMerchantEnvelope(t, newClient(t, newFakeCluster().startGateway(t, nil)), time.Minute)
+	const format = `{"transactionHash":"%s","confirmation":"%s","blockNumber":"0x1","transactionIndex":"0x0"}`
+	url := startScriptedGateway(t, map[string][]string{"eth_sendRawTransactionSync": {
+		fmt.Sprintf(format, signed.Hash(), client.StatusProvisional), fmt.Sprintf(format, signed.Hash(), client.StatusFinal),
+	}})
+	require.Equal(t, client.StatusFinal, newClient(t, url).SendEnvelope(newContext(t), signed).Receipt.Confirmation)
+}
+
+func TestLongestValidityWaitsForTheTimestampOfTheChain(t *testing.T) {
+	for validity, expected := range map[time.Duration]string{client.MaxValidity: "frozen", time.Hour: "not yet valid"} {
+		cluster := newFakeCluster()
+		cluster.intercept = func(*chain.Payment) error {
+			cluster.intercept = func(*chain.Payment) error { return errFrozen }
+			return nodeError{client.CodeInvalidPayment, "not yet valid: validBefore is too far ahead", nil}
+		}
+		connection := newClient(t, cluster.startGateway(t, nil))
+		result := connection.SendEnvelope(newContext(t), signMerchantEnvelope(t, connection, validity))
+		require.ErrorContains(t, result.Err, expected)
+	}
 }

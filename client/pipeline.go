@@ -122,10 +122,8 @@ const (
 
 func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) senderAction {
 	switch {
-	case result.err == nil && payment.cancellation != nil && payment.mayBeForwarded:
-		return actionConfirm
 	case result.err == nil && payment.cancellation != nil:
-		w.finish(payment, nil, payment.err)
+		return actionConfirm
 	case result.err == nil:
 		w.finish(payment, result.receipt, nil)
 	case errors.Is(result.err, ErrOutcomeUnknown):
@@ -137,7 +135,6 @@ func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) sender
 	case isDefinite(result.err):
 		return w.handleRefusal(payment, result.err)
 	default:
-		payment.mayBeForwarded = payment.mayBeForwarded || mayHaveForwarded(result.err)
 		return actionRetry
 	}
 	return actionNone
@@ -155,13 +152,9 @@ func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) senderAct
 		w.stop(fmt.Errorf("the wallet has stopped: nonce %d was refused (%s), and so was its cancellation (%s)",
 			nonce, payment.err.Error(), refusal.Error()))
 	case isNonceUsed || payment.isNonceSpent:
-		if w.markNonceStale(); payment.mayBeForwarded {
-			payment.err = refusal
-			return actionConfirm
-		}
-		w.finish(payment, nil, refusal)
-	case !payment.mayBeForwarded && w.releaseNonce(nonce):
-		w.complete(payment, nil, refusal)
+		w.markNonceStale()
+		payment.err = refusal
+		return actionConfirm
 	default:
 		w.suspendBatches()
 		cancellation, err := w.sign(w.client.getGasPrice(w.ctx, w.genesis), nonce, Transfer{To: w.address, Value: new(big.Int)})
@@ -181,8 +174,8 @@ func (w *Wallet) suspendBatches() {
 	w.mu.batchResumeTime = time.Now().Add(w.client.options.AttemptTimeout)
 }
 
-// confirmRefusals takes payments that were refused after an attempt with an open outcome, and whose nonce
-// another payment holds. That one can be voided until it is final, and the earlier attempt can then win.
+// confirmRefusals takes refused payments whose nonce another payment holds. That one can be voided until it is final,
+// and a copy of the refused one can then win.
 // A payment whose outcome is still open after one block is sent again.
 func (w *Wallet) confirmRefusals(payments []*PendingPayment) {
 	view, err := w.client.waitForAccountView(w.ctx, w.address)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"math/big"
@@ -83,12 +84,25 @@ func (p *Payment) ListTransfers() []PaymentTransfer {
 // ComputeReceived returns what the payment has paid to receiver in asset, less what it has taken from receiver.
 // Neither the fee counts, nor money that enters or leaves a hold, since that stays the payer's.
 func (p *Payment) ComputeReceived(receiver, asset common.Address) *big.Int {
+	return p.computeReceived(receiver, asset, func([]byte) bool { return true })
+}
+
+// ComputeReceivedWithMemo is ComputeReceived, except that only the transfers with memo pay. Use it for an order that a
+// memo names, because one payment can name many. memo is padded as in NewTransferCall.
+func (p *Payment) ComputeReceivedWithMemo(receiver, asset common.Address, memo []byte) *big.Int {
+	if asset != NativeAsset && len(memo) > 0 {
+		memo = common.RightPadBytes(memo, common.HashLength)
+	}
+	return p.computeReceived(receiver, asset, func(other []byte) bool { return bytes.Equal(other, memo) })
+}
+
+func (p *Payment) computeReceived(receiver, asset common.Address, isMatch func(memo []byte) bool) *big.Int {
 	received := new(big.Int)
 	for _, transfer := range p.ListTransfers() {
 		if transfer.Asset != asset || transfer.From == HoldsAddress || transfer.To == HoldsAddress {
 			continue
 		}
-		if transfer.To == receiver {
+		if transfer.To == receiver && isMatch(transfer.Memo) {
 			received.Add(received, transfer.Value)
 		}
 		if transfer.From == receiver {

@@ -18,7 +18,8 @@ import (
 
 // Receipt is a gateway's report that a payment is preconfirmed or final. A Preconfirmation proves it.
 type Receipt struct {
-	// Hash is that of the transaction that executed. For an envelope it may be another than that of the one sent.
+	// Hash is that of the transaction that executed. For an envelope it may be another than that of the one sent, and
+	// it is zero if the block of that other one is pruned.
 	Hash common.Hash
 	// Confirmation is StatusPreconfirmed or StatusFinal.
 	Confirmation Status
@@ -64,6 +65,9 @@ type sendResult struct {
 // that may still lead to execution, a refusal is reported only once the payment is rejected, or a final block has
 // given its nonce to another. If ctx ends first, if that takes 35 s, or if the history that would tell
 // is pruned, the error wraps ErrOutcomeUnknown.
+//
+// A refusal that can end, such as a lack of funds, does not cancel the bytes: one request can be several attempts, and
+// a paused gateway can deliver its copy later. Sign again only with the same nonce.
 func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction) (*Receipt, error) {
 	var lastError error
 	var firstRefusalTime time.Time
@@ -175,6 +179,8 @@ func (c *Client) attemptSend(ctx context.Context, transactions []signedPayment) 
 				result.err = calls[index].err
 			case cmp.Or(answer.SentHash, answer.TransactionHash) != transactions[index].Hash():
 				result.err = errors.New("the receipt names another transaction")
+			case answer.Confirmation == StatusProvisional:
+				result.err = errors.New("the receipt is provisional, and its block may be abandoned")
 			default:
 				result.receipt = &Receipt{
 					Hash: answer.TransactionHash, Confirmation: answer.Confirmation, Position: answer.convert(),
@@ -184,7 +190,7 @@ func (c *Client) attemptSend(ctx context.Context, transactions []signedPayment) 
 				}
 			}
 			if getCode(result.err) == CodeExpired {
-				*result = resolvePrunedSend(transactions[index].Hash(), result.err)
+				*result = resolvePrunedSend(transactions[index], result.err)
 			} else if failure == nil && !isDefinite(result.err) {
 				failure = result.err
 			}
@@ -194,11 +200,16 @@ func (c *Client) attemptSend(ctx context.Context, transactions []signedPayment) 
 	return results
 }
 
-// resolvePrunedSend takes a match as final, because the sender of a payment is its signer.
-func resolvePrunedSend(hash common.Hash, pruned error) sendResult {
-	position, err := resolvePruned(hash, pruned)
+// resolvePrunedSend takes a match as final, because the sender of a payment is its signer. The match of an envelope may
+// be that of its intent, which leaves the hash unknown.
+func resolvePrunedSend(transaction signedPayment, pruned error) sendResult {
+	position, err := resolvePruned(transaction.Hash(), pruned)
 	if err != nil {
 		return sendResult{err: err}
 	}
-	return sendResult{receipt: &Receipt{Hash: hash, Confirmation: StatusFinal, Position: position}}
+	receipt := &Receipt{Confirmation: StatusFinal, Position: position}
+	if _, isEnvelope := transaction.(*SignedEnvelope); !isEnvelope {
+		receipt.Hash = transaction.Hash()
+	}
+	return sendResult{receipt: receipt}
 }

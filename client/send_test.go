@@ -25,6 +25,7 @@ import (
 var (
 	errForwarded         = nodeError{client.CodeOutcomeUnknown, "outcome unknown", nil}
 	errInsufficientFunds = nodeError{client.CodeInvalidPayment, "insufficient funds for gas * price + value", nil}
+	errFrozen            = nodeError{client.CodeInvalidPayment, "account is frozen", nil}
 	errNonceTooLow       = nodeError{client.CodeInvalidPayment, "nonce too low", nil}
 )
 
@@ -141,4 +142,21 @@ func TestRefusalsAfterTheFirstDoNotWaitForTheirBatch(t *testing.T) {
 	_, err := last.Wait(newContext(t))
 	require.NoError(t, err)
 	assert.Less(t, heldBatchCount.Load(), int64(refusalCount/4))
+}
+
+// A balancer has given the first attempt to a paused gateway, so the wallet sees one request and its refusal.
+func TestDelayedCopyOfARefusedPaymentCannotExecute(t *testing.T) {
+	cluster := newFakeCluster()
+	var delayed *chain.Payment
+	cluster.intercept = func(payment *chain.Payment) error {
+		if payment.To != merchant {
+			return nil
+		}
+		delayed = payment
+		return errInsufficientFunds
+	}
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: big.NewInt(7)})
+	require.ErrorAs(t, err, new(*client.Error))
+	require.ErrorContains(t, cluster.execute(delayed), "nonce too low")
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -76,9 +77,10 @@ type WalletOptions struct {
 // Wallet pays from one key, which nothing else may use meanwhile. It assigns the nonces, keeps many
 // payments in flight, and signs each payment once. It is safe for concurrent use.
 //
-// A refused payment would block all later nonces. The wallet then spends its nonce on a transfer of
-// zero to itself, for one base fee, and reports the refusal only when that is confirmed, or final if an
-// earlier attempt had no outcome.
+// A refused payment would block all later nonces, and a copy of it may still execute: behind a balancer or a light
+// gateway, one request can be several attempts. So the wallet spends its nonce on a transfer of zero to itself, for one
+// base fee, and reports the refusal only when that is final. To save that fee, it checks a payment before it sends it
+// if no other is in flight.
 type Wallet struct {
 	client  *Client
 	key     *accountKey
@@ -127,8 +129,6 @@ type PendingPayment struct {
 	cancellation *types.Transaction
 	// isNonceSpent is set when a cancellation found the nonce used.
 	isNonceSpent bool
-	// mayBeForwarded is set after an attempt that may still lead to execution.
-	mayBeForwarded bool
 	// foreignGapTime is when the payment began to wait for a nonce that is not in flight, or zero.
 	foreignGapTime time.Time
 }
@@ -209,8 +209,35 @@ func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment
 		<-w.slots
 		return nil, err
 	}
+	refusal := w.checkOnlyPayment(ctx, payment.Transaction)
+	if refusal != nil && w.releaseNonce(nonce) {
+		w.complete(payment, nil, refusal)
+		return payment, nil
+	}
 	w.enqueue(payment)
 	return payment, nil
+}
+
+// checkOnlyPayment returns the refusal of an estimate of transaction, if no other payment is in flight. It returns nil
+// if one attempt gives no verdict, because the send then decides.
+func (w *Wallet) checkOnlyPayment(ctx context.Context, transaction *types.Transaction) error {
+	w.mu.Lock()
+	isOnlyPayment := len(w.mu.inFlight) == 1
+	w.mu.Unlock()
+	if !isOnlyPayment {
+		return nil
+	}
+	err := w.client.runAttempt(ctx, func(ctx context.Context, current *gateway) error {
+		return convertError(current.rpc.CallContext(ctx, new(hexutil.Uint64), "eth_estimateGas", map[string]any{
+			"from": w.address, "to": transaction.To(), "value": (*hexutil.Big)(transaction.Value()),
+			"input": hexutil.Bytes(transaction.Data()), "maxFeePerGas": (*hexutil.Big)(transaction.GasFeeCap()),
+		}))
+	})
+	if getCode(err) != CodeInvalidPayment {
+		return nil
+	}
+	w.client.learnBaseFee(err)
+	return err
 }
 
 func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
@@ -244,9 +271,9 @@ func (w *Wallet) sign(gasPrice, nonce uint64, transfer Transfer) (*types.Transac
 	return transaction, err
 }
 
-// Wait returns the receipt once the payment is preconfirmed or final, or an *Error if it was
-// refused. Any other error wraps ErrOutcomeUnknown. The payment goes on when ctx ends, and Wait
-// may be called again.
+// Wait returns the receipt once the payment is preconfirmed or final, or an *Error if it was refused, and the wallet
+// has either never sent it or seen a final block cancel it. Any other error wraps ErrOutcomeUnknown. The payment goes
+// on when ctx ends, and Wait may be called again.
 func (p *PendingPayment) Wait(ctx context.Context) (*Receipt, error) {
 	select {
 	case <-p.done:

@@ -81,6 +81,7 @@ func TestLostResponsesNeverPayTwice(t *testing.T) {
 
 func TestRefusalOfTheLastPaymentCostsNothing(t *testing.T) {
 	cluster := newFakeCluster()
+	cluster.servesEstimates = true
 	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
 	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: unaffordable})
 	assert.ErrorContains(t, err, "insufficient funds")

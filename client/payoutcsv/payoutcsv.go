@@ -15,7 +15,8 @@ import (
 
 // Read returns one payout for each row of a file whose header names the columns address and amount.
 // Amounts are whole numbers of the smallest unit. A column memo, if there is one, gives each payment its memo.
-// An error names the line.
+// A row whose column asset, token or currency names another asset than the native one is refused. An error names the
+// line.
 //
 // A payout's ID is its address, followed by "#2" for the address's second row and so on. So sorting
 // the file, or saving it in another dialect, does not make a new payout of an old one.

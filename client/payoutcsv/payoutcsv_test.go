@@ -48,3 +48,12 @@ func TestMemoColumnBecomesTheMemo(t *testing.T) {
 	_, err = Read(strings.NewReader("address,amount,memo,Memo\n" + address + ",5,a,b\n"))
 	assert.ErrorContains(t, err, "two memo columns")
 }
+
+func TestRowOfAnotherAssetIsRefused(t *testing.T) {
+	const asset = "0x20c0000000000000000000000000000000000001"
+	for column, cell := range map[string]string{"asset": asset, " Token Address": asset, "CURRENCY": "USD"} {
+		text := fmt.Sprintf("%s,address,amount\n,@,1\nNative,@,2\n0x%040d,@,3\n%s,@,4\n", column, 0, cell)
+		_, err := Read(strings.NewReader(strings.ReplaceAll(text, "@", address)))
+		assert.ErrorContains(t, err, fmt.Sprintf("line 5: %s is %q", strings.ToLower(strings.TrimSpace(column)), cell))
+	}
+}

@@ -23,6 +23,7 @@ const (
 	defaultPaymentTimeout = 35 * time.Second
 	// defaultPaymentValidity lets a command learn within its timeout that a refused payment has expired.
 	defaultPaymentValidity = 25 * time.Second
+	safeToRepeatText       = "the payment will never execute, so it is safe to run the command again"
 )
 
 // payerFlags are those of every command that signs a payment.
@@ -199,9 +200,10 @@ func (p *payer) payCalls(ctx context.Context, calls ...client.Call) error {
 	}
 	switch {
 	case result.IsSafeToSignAgain:
-		return fmt.Errorf("%w; the payment will never execute, so it is safe to run the command again", result.Err)
+		return fmt.Errorf("%w; %s", result.Err, safeToRepeatText)
 	case result.MayExecute:
-		return fmt.Errorf("%w; the payment may execute until %s, so check the status of its hash before you pay again",
+		return fmt.Errorf("%w; the payment may execute until %s, so wait until a block after that is "+
+			"final, and check the status of its hash before you pay again",
 			result.Err, signed.GetEnvelope().ValidBefore.Format(time.RFC3339))
 	}
 	for _, asset := range result.Receipt.ListCreatedAssets() {
@@ -255,8 +257,11 @@ func (p *payer) reportUntilFinal(ctx context.Context, receipt *client.Receipt, s
 		return nil
 	}
 	final, err := p.cluster.WaitForFinal(ctx, receipt.Hash)
+	if errors.Is(err, client.ErrRejected) {
+		return fmt.Errorf("%w; %s", err, safeToRepeatText)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; the payment was preconfirmed, so do not pay again", err)
 	}
 	if final.Position != receipt.Position {
 		printStage(client.StatusVoid, receipt.Position)

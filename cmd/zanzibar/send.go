@@ -109,8 +109,14 @@ func (p *payer) payPlainTransfer(ctx context.Context, transfer client.Transfer) 
 	}
 	fmt.Fprintf(p.output, "transaction   %s\n", payment.Transaction.Hash())
 	receipt, err := payment.Wait(ctx)
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		// Until the nonce is used, a copy can execute although the status is unknown, and another run gets the next nonce.
+		raw, _ := payment.Transaction.MarshalBinary() // A signed transaction always encodes.
+		return fmt.Errorf("%w; it may still execute, so do not run the command again; "+
+			"repeat it with eth_sendRawTransactionSync(%#x)", err, raw)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; %s", err, safeToRepeatText)
 	}
 	return p.reportUntilFinal(ctx, receipt, startTime)
 }

@@ -4,7 +4,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -163,13 +162,10 @@ func (m *marketplace) checkSale(ctx context.Context, hash common.Hash, order []b
 	if err != nil {
 		return err
 	}
-	received := payment.ComputeReceived(m.seller.address, client.NativeAsset)
-	for _, transfer := range payment.ListTransfers() {
-		isForOrder := transfer.To == m.seller.address && bytes.Equal(transfer.Memo, order)
-		if isForOrder && received.Cmp(big.NewInt(sellerShare)) >= 0 {
-			fmt.Printf("sold: %s is %s, and the seller has %s\n", order, payment.Status, received)
-			return nil
-		}
+	received := payment.ComputeReceivedWithMemo(m.seller.address, client.NativeAsset, order)
+	if received.Cmp(big.NewInt(sellerShare)) < 0 {
+		return fmt.Errorf("payment %s pays the seller %s for %s, expected %d", hash, received, order, sellerShare)
 	}
-	return fmt.Errorf("payment %s does not pay the seller for %s", hash, order)
+	fmt.Printf("sold: %s is %s, and the seller has %s\n", order, payment.Status, received)
+	return nil
 }

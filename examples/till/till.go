@@ -29,7 +29,8 @@ type till struct {
 	chain    *client.Client
 	verifier *client.Verifier
 	merchant common.Address
-	// price is the least payment that releases the goods. A real till looks up the order that the memo names.
+	// price is the least payment that releases the goods. A real till looks up the order that a memo names, and
+	// compares its price with ComputeReceivedWithMemo.
 	price  *big.Int
 	output io.Writer
 	// salesDirectory has a file for each released sale, and another for each booked one. One payment has several events,

@@ -33,14 +33,17 @@ async function sendUntilConfirmed(serializedTransaction: Hex) {
     try {
       return await wallet.sendRawTransactionSync({ serializedTransaction });
     } catch (error) {
-      // -32000 is the leader's verdict, which a repeat does not change. The nonce stays that of this purchase, because
-      // anyone who has the bytes can send them again once the account is funded.
-      if ((error as { code?: number }).code === -32000) {
-        throw new Error(`declined (${(error as BaseError).details}); to try again, sign with the same nonce unless it is used`);
+      const { code, details } = error as BaseError & { code?: number };
+      if (code === -32000 && /^nonce too low|permanently rejected/.test(details)) {
+        throw new Error(`declined (${details}); the payment will never execute, so it is safe to sign again`);
+      }
+      // Any other refusal may end, and a gateway that got an earlier attempt can still deliver its copy.
+      if (code === -32000) {
+        throw new Error(`declined (${details}) for now; sign no new payment, and send these bytes again: ${serializedTransaction}`);
       }
       // The error is only quoted, because its code would tell a caller that the payment was not taken.
       if (Date.now() > deadline) {
-        throw new Error(`the outcome is unknown (${(error as BaseError).details}); sign no new payment, and send these bytes again: ${serializedTransaction}`);
+        throw new Error(`the outcome is unknown (${details}); sign no new payment, and send these bytes again: ${serializedTransaction}`);
       }
     }
   }

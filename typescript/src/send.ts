@@ -5,13 +5,16 @@ import {
   type Client,
   type Hex,
   type LocalAccount,
+  maxUint256,
+  type RpcRequestError,
   type TransactionReceipt,
   type TransactionSerializable,
   type Transport,
 } from "viem";
 import { prepareTransactionRequest, sendRawTransactionSync } from "viem/actions";
+import { Transaction } from "viem/tempo";
 import type { ReceiptExtension } from "./chain.js";
-import { hasExpiringNonce } from "./envelope.js";
+import { ManagedNonce } from "./nonces.js";
 import { findRefusal, getRetryAfterMilliseconds } from "./retryafter.js";
 
 export type PaymentReceipt = TransactionReceipt & ReceiptExtension;
@@ -29,7 +32,7 @@ export type PaymentRequest = SendOptions & (PaymentCall | { calls: readonly Paym
   validAfter?: number;
   validBefore?: number;
   /** A nonce sequence of its own, or "expiring" for no order at all. */
-  nonceKey?: bigint | "expiring";
+  nonceKey?: bigint | number | "expiring";
   /** Signs too, and pays the fee. */
   feePayer?: LocalAccount;
   /** Is awaited before the first send. Store the bytes here, and give them to sendSignedPayment after a crash. */
@@ -57,10 +60,18 @@ const retryDelayMilliseconds = 250;
 const envelopeFields = ["calls", "validAfter", "validBefore", "nonceKey", "feePayer"];
 const codeInvalid = -32000;
 const codeNonceGap = 6;
+/** A refusal that can end is repeated once, because the funds may be in transit. */
+const refusalCountBeforeCancellation = 2;
 
-/** Fills a payment, signs it once and calls sendSignedPayment, which takes two round trips in all. */
+type SigningClient = Client<Transport, Chain, LocalAccount>;
+type PreparedRequest = TransactionSerializable & { nonceKey?: bigint; feePayer?: LocalAccount };
+
+/**
+ * Fills a payment, signs it once and repeats it as sendSignedPayment does, which takes two round trips in all. If a
+ * node refuses the signed bytes for a reason that can end, it spends their nonce on a transfer of zero, for one fee.
+ */
 export async function sendPayment(
-  client: Client<Transport, Chain, LocalAccount>,
+  client: SigningClient,
   { onSigned, timeoutMilliseconds, ...payment }: PaymentRequest,
 ): Promise<PaymentReceipt> {
   const { account, chain } = client;
@@ -70,37 +81,108 @@ export async function sendPayment(
   if (payment.nonceKey === "expiring" || (payment.feePayer && payment.nonceKey === undefined)) {
     payment.validBefore ??= Math.max(Math.floor(Date.now() / 1000), payment.validAfter ?? 0) + defaultValiditySeconds;
   }
-  const request = await prepareTransactionRequest(client, { ...payment, nonceManager: account.nonceManager });
-  const serializer = chain.serializers?.transaction;
-  const serializedTransaction = await account.signTransaction(request as TransactionSerializable, { serializer });
-  await onSigned?.(serializedTransaction);
-  return repeatSend(client, serializedTransaction, { timeoutMilliseconds }, false);
+  const request = await prepareRequest(client, payment);
+  // The nonce is consumed after the fill, so that a declined fill leaves no gap.
+  const managedNonce = account.nonceManager && !request.nonceKey && !("nonce" in payment)
+    ? await ManagedNonce.consume(account.nonceManager, client, { address: account.address, chainId: chain.id })
+    : undefined;
+  if (managedNonce) request.nonce = managedNonce.value;
+  const cancelPayment = createCanceller(client, request);
+  let isNonceUsed = false;
+  let refusalCount = 0;
+  let cancelledRefusal: unknown;
+  const handleRefusal = async (error: unknown, refusal: RpcRequestError): Promise<void> => {
+    if (refusal.code === codeNonceGap) return managedNonce?.reportGap(Number(refusal.data));
+    // Only time cancels an expiring nonce.
+    if (request.nonceKey === maxUint256 || ++refusalCount < refusalCountBeforeCancellation) return;
+    cancelledRefusal = error;
+    await cancelPayment();
+  };
+  try {
+    const serializedTransaction = await signRequest(client, request);
+    await onSigned?.(serializedTransaction);
+    const receipt = await repeatSend(client, serializedTransaction, { timeoutMilliseconds }, handleRefusal);
+    isNonceUsed = true;
+    return receipt;
+  } catch (error) {
+    isNonceUsed = findRefusal(error)?.details.startsWith("nonce too low") ?? false;
+    if (isNonceUsed) throw cancelledRefusal ?? error;
+    if (!(error instanceof OutcomeUnknownError) && managedNonce?.hasSuccessor()) isNonceUsed = await cancelPayment();
+    throw error;
+  } finally {
+    managedNonce?.close(isNonceUsed);
+  }
+}
+
+async function prepareRequest(client: SigningClient, payment: object): Promise<PreparedRequest> {
+  return (await prepareTransactionRequest(client, payment)) as PreparedRequest;
+}
+
+function signRequest({ account, chain }: SigningClient, request: PreparedRequest): Promise<Hex> {
+  return account.signTransaction(request, { serializer: chain.serializers?.transaction });
+}
+
+/**
+ * Returns a function that makes one attempt to spend the nonce of request, and reports whether it got a receipt. That
+ * is no verdict on the payment: only "nonce too low" for its own bytes shows that the cancellation is final.
+ */
+function createCanceller(client: SigningClient, request: PreparedRequest): () => Promise<boolean> {
+  const { nonce, nonceKey = 0n, feePayer } = request;
+  // Without a nonceKey, viem may give an envelope an expiring nonce.
+  const envelope = Transaction.isTempo({ ...request, account: client.account }) && { nonceKey, feePayer };
+  const transfer = { to: client.account.address, value: 0n, nonce, ...envelope };
+  let signing: Promise<Hex> | undefined;
+  return async () => {
+    try {
+      if (signing === undefined) {
+        // The signer is asked once, also if it refuses.
+        signing = signRequest(client, await prepareRequest(client, transfer));
+      }
+      await sendRawTransactionSync(client, { serializedTransaction: await signing });
+      return true;
+    } catch {
+      return false; // The outcome of the payment stays open.
+    }
+  };
 }
 
 /**
  * Repeats signed bytes, which an earlier call may have sent, until they are preconfirmed or final. It throws
- * OutcomeUnknownError, or viem's error if the payment is declined.
+ * OutcomeUnknownError, or viem's error if the payment can never execute.
  */
 export function sendSignedPayment(
   client: Client,
   serializedTransaction: Hex,
   options: SendOptions = {},
 ): Promise<PaymentReceipt> {
-  return repeatSend(client, serializedTransaction, options, true);
+  return repeatSend(client, serializedTransaction, options);
 }
 
-async function repeatSend(client: Client, serializedTransaction: Hex, options: SendOptions, wasSent: boolean) {
+/**
+ * Even the first request may be several attempts, behind a balancer, a fallback or a light gateway, and a paused
+ * gateway can deliver its copy at any later time. So a refusal that can end only goes to handleRefusal.
+ */
+async function repeatSend(
+  client: Client,
+  serializedTransaction: Hex,
+  options: SendOptions,
+  handleRefusal?: (error: unknown, refusal: RpcRequestError) => Promise<void>,
+): Promise<PaymentReceipt> {
   const deadline = Date.now() + (options.timeoutMilliseconds ?? defaultTimeoutMilliseconds);
-  // A new payment takes the nonce of a refused one, which cancels that. An expiring nonce is cancelled only by time.
-  for (let mayExecuteLater = wasSent || hasExpiringNonce(serializedTransaction); ; mayExecuteLater = true) {
+  for (;;) {
+    let failure: unknown = "the receipt is provisional";
     try {
-      return (await sendRawTransactionSync(client, { serializedTransaction })) as PaymentReceipt;
+      const receipt = (await sendRawTransactionSync(client, { serializedTransaction })) as PaymentReceipt;
+      if (receipt.confirmation !== "provisional") return receipt;
     } catch (error) {
-      if (isDeclined(error, mayExecuteLater)) throw error;
-      if (Date.now() >= deadline) throw new OutcomeUnknownError(serializedTransaction, error);
-      const delayMilliseconds = getRetryAfterMilliseconds(error) + retryDelayMilliseconds * (1 + Math.random());
-      await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
+      failure = error;
     }
+    const refusal = findRefusal(failure);
+    if (refusal?.code === codeInvalid && isPermanent(refusal)) throw failure;
+    if (Date.now() >= deadline) throw new OutcomeUnknownError(serializedTransaction, failure);
+    if (refusal?.code === codeInvalid || refusal?.code === codeNonceGap) await handleRefusal?.(failure, refusal);
+    const delayMilliseconds = getRetryAfterMilliseconds(failure) + retryDelayMilliseconds * (1 + Math.random());
+    await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
   }
 }
 
@@ -112,8 +194,6 @@ const permanentRefusal = new RegExp(`^(${[
 ].join("|")})`);
 
 /** Any other refusal may end, such as a lack of funds or a freeze, and whoever holds a copy can then execute it. */
-function isDeclined(error: unknown, mayExecuteLater: boolean): boolean {
-  const refusal = findRefusal(error);
-  if (refusal === undefined || (refusal.code !== codeInvalid && refusal.code !== codeNonceGap)) return false;
-  return !mayExecuteLater || refusal.details.includes("permanently rejected") || permanentRefusal.test(refusal.details);
+function isPermanent({ details }: RpcRequestError): boolean {
+  return details.includes("permanently rejected") || permanentRefusal.test(details);
 }

@@ -1,5 +1,5 @@
 // The transfers of a payment, as the APIs list them and as a proof discloses them.
-import { type Address, encodePacked, getAddress, type Hash, type Hex, isAddressEqual, sha256, zeroAddress } from "viem";
+import { type Address, encodePacked, getAddress, type Hash, type Hex, isAddressEqual, pad, sha256, zeroAddress } from "viem";
 
 import { holdsAddress } from "./contracts.js";
 import {
@@ -47,17 +47,21 @@ export function describeTransfers(transfers: Transfer[]): PaymentContent {
 
 /**
  * Returns what a payment has paid to receiver in asset, by default the native one, less what it has taken from it.
- * Money that enters or leaves a hold does not count, since it stays the payer's.
+ * Money that enters or leaves a hold does not count, since it stays the payer's. With memo, only the transfers with that
+ * memo pay, so that a payment which names several orders counts once. An asset's memo is padded to 32 bytes.
  */
 export function computeReceived(
   { transfers }: Pick<PaymentContent, "transfers">,
   receiver: Address,
   asset: Address = zeroAddress,
+  memo?: Hex,
 ): bigint {
+  const expectedMemo = memo && memo !== "0x" && asset !== zeroAddress ? pad(memo, { dir: "right" }) : memo;
   let received = 0n;
   for (const transfer of transfers.filter((candidate) => isAddressEqual(candidate.asset, asset))) {
     if ([transfer.from, transfer.to].some((party) => isAddressEqual(party, holdsAddress))) continue;
-    if (isAddressEqual(transfer.to, receiver)) received += transfer.value;
+    const hasMemo = expectedMemo === undefined || transfer.memo.toLowerCase() === expectedMemo.toLowerCase();
+    if (hasMemo && isAddressEqual(transfer.to, receiver)) received += transfer.value;
     if (isAddressEqual(transfer.from, receiver)) received -= transfer.value;
   }
   return received;

@@ -76,7 +76,10 @@ test("a refused payment with an expiring nonce is declined only once it has expi
 });
 
 test("only a verdict that no copy can overturn declines a payment", async () => {
-  await assert.rejects(sendPayment(createWallet(unfunded).wallet, { to, value: 1n }), /insufficient funds/);
+  const request = { to, value: 1n, timeoutMilliseconds: 0 } as const;
+  await assert.rejects(sendPayment(createWallet(unfunded).wallet, request), OutcomeUnknownError);
+  const provisional = { result: { status: "0x1", confirmation: "provisional" } };
+  await assert.rejects(sendPayment(createWallet(provisional).wallet, request), OutcomeUnknownError);
   await assert.rejects(sendSignedPayment(createWallet(refuse(-32000, "nonce too low")).wallet, "0x01"), { code: -32000 });
   for (const answer of [unfunded, refuse(-32000, "invalid hold"), refuse(-32005, "unavailable"), refuse(6, "nonce too high")]) {
     await assert.rejects(

@@ -46,6 +46,10 @@ const (
 
 var scientificPattern = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
 
+// assetColumnPattern matches the names of a column that says in which asset the amount is.
+var assetColumnPattern = regexp.MustCompile(
+	`^(asset|token|currency|ccy|coin|symbol)s?([ _.-]?(address|contract|id|code|symbol|name|type))?$`)
+
 // csvTable is a file whose header has been read.
 type csvTable struct {
 	// lines is the whole file. The reader starts after titleLineCount of them.
@@ -56,6 +60,8 @@ type csvTable struct {
 	columnNames []string
 	// memoColumn is -1 if no memo is read.
 	addressColumn, amountColumn, memoColumn int
+	// assetColumns are those whose name matches assetColumnPattern.
+	assetColumns []int
 }
 
 // ReadCSV reads opening balances from a file whose header names the columns address and balance.
@@ -137,6 +143,11 @@ func (t *csvTable) parseHeader(cells []string, columns Columns) bool {
 	}
 	t.addressColumn = slices.Index(t.columnNames, addressColumnName)
 	t.amountColumn = slices.Index(t.columnNames, columns.Amount)
+	for column, name := range t.columnNames {
+		if assetColumnPattern.MatchString(name) {
+			t.assetColumns = append(t.assetColumns, column)
+		}
+	}
 	t.memoColumn = -1
 	if columns.Memo != "" {
 		t.memoColumn = slices.Index(t.columnNames, columns.Memo)
@@ -206,11 +217,25 @@ func (t *csvTable) parseRow(cells []string, row *Row) (err error) {
 	if err := parseAmount(amountName, getCell(t.amountColumn), &row.Balance); err != nil {
 		return err
 	}
+	for _, column := range t.assetColumns {
+		if err := checkNativeAsset(t.columnNames[column], getCell(column)); err != nil {
+			return err
+		}
+	}
 	row.Memo = getCell(t.memoColumn)
 	if strings.ContainsRune(row.Memo, utf8.RuneError) {
 		return fmt.Errorf("%s %q is not UTF-8; save the file as UTF-8", t.columnNames[t.memoColumn], row.Memo)
 	}
 	return t.checkForSplitNumber(cells)
+}
+
+// checkNativeAsset refuses a cell that names another asset, because every amount is read as one of the native asset.
+func checkNativeAsset(columnName, cell string) error {
+	if cell == "" || strings.EqualFold(cell, "native") || strings.EqualFold(cell, common.Address{}.Hex()) {
+		return nil
+	}
+	return fmt.Errorf("%s is %q, but this file can hold only amounts of the native asset; "+
+		"if that is meant, write native or remove the column", columnName, cell)
 }
 
 func parseAmount(name, cell string, amount *uint256.Int) error {

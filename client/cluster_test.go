@@ -133,6 +133,9 @@ func (c *fakeCluster) readNonceLocked(address common.Address, nonceKey uint256.I
 	return nonce
 }
 
+// GetConfigChanges reports that no key has changed.
+func (c *fakeCluster) GetConfigChanges() []chain.ConfigChange { return []chain.ConfigChange{} }
+
 // GetGenesis reports the shortest block interval, which shortens the client's waits.
 func (c *fakeCluster) GetGenesis() *chain.Genesis {
 	genesis := *network.Genesis

@@ -80,7 +80,7 @@ func (c *Client) GetPaymentProof(ctx context.Context, hash common.Hash) (*Paymen
 // the result needs no trust in the gateway: its fields come from the signed transaction whose hash the proof
 // names. Its Status is StatusFinal for a FinalityProof, and otherwise StatusPreconfirmed. A payment that is not a plain
 // transfer has the Transfers that the proof discloses, and no FeePayer. It has From only beside To.
-// It keeps the configuration changes of verifier current: see RefreshConfigChanges.
+// It keeps the configuration changes of verifier current, and fails if it cannot: see RefreshConfigChanges.
 func (c *Client) ProvePayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *PaymentProof, error) {
 	return c.fetchProvenPayment(ctx, verifier, hash, c.GetPaymentProof)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -46,7 +47,7 @@ type PayoutOptions struct {
 // PayoutResult is the state of one payout when RunPayouts returns.
 type PayoutResult struct {
 	ID string
-	// Hash is that of the payout's current payment, or zero if none was signed. Added payouts may share one.
+	// Hash is that of the payout's current payment, or zero if it has none. Added payouts may share one.
 	Hash common.Hash
 	// IsPaid means that the payment is final. Otherwise it may still be executed: only another run with the same journal may pay it.
 	IsPaid bool
@@ -54,14 +55,16 @@ type PayoutResult struct {
 	WasPaidEarlier bool
 	// Position is zero unless IsPaid is set, and also if the block was pruned before a run saw it.
 	Position
-	// Err wraps ErrOutcomeUnknown if pruning has made it impossible to tell whether the payment was executed.
+	// Err wraps ErrPayoutRefused if the receiver is refused, and ErrOutcomeUnknown if pruning has made it impossible to
+	// tell whether the payment was executed.
 	Err error
 }
 
 // RunPayouts pays each payout from the account of signer exactly once, however often the program is killed and
-// calls it again with the same journalPath. It returns nil once all payments are final.
+// calls it again with the same journalPath. It returns nil once all payments are final. It pays the others if the
+// receiver of one is refused, and then returns ErrPayoutRefused.
 //
-// A later call may reorder and add payouts. If it changes or omits one, it fails with
+// A later call may reorder and add payouts. If it changes or omits one that is signed, it fails with
 // ErrJournalMismatch. The results are in the order of payouts, and nil after an error that precedes
 // any payment of this call, except for an ErrJournalOutdated that pruning has caused.
 func (c *Client) RunPayouts(
@@ -124,6 +127,9 @@ func (r *payoutRun) prepare(ctx context.Context) (released *releasedRun, _ error
 	if err := r.readNonceKey(ctx, view); err != nil {
 		return nil, err
 	}
+	if err := r.checkReceivers(ctx); err != nil {
+		return nil, err
+	}
 	return released, quoteError(r.checkFunds(ctx))
 }
 
@@ -139,11 +145,12 @@ func (r *payoutRun) finishPayouts(ctx context.Context, released *releasedRun) (e
 	}
 	err = markInterruption(ctx, err)
 	for _, payout := range r.payouts {
-		if err == nil && payout.err != nil {
-			err = fmt.Errorf("payout %q: %w", payout.ID, payout.err)
+		failure := cmp.Or(payout.err, payout.refusal)
+		if err == nil && failure != nil {
+			err = fmt.Errorf("payout %q: %w", payout.ID, failure)
 		}
 	}
-	if len(r.journal.Records) > 0 {
+	if len(r.journal.Records) > 0 || len(r.payments) > 0 {
 		err = errors.Join(err, r.writeJournal())
 	}
 	return err
@@ -163,13 +170,13 @@ func (r *payoutRun) listResults(isHistoryPruned bool) []PayoutResult {
 		result := &results[index]
 		*result = PayoutResult{
 			ID: payout.ID, IsPaid: payout.IsPaid, WasPaidEarlier: payout.wasPaidEarlier,
-			Position: payout.Position, Err: payout.err,
+			Position: payout.Position, Err: cmp.Or(payout.err, payout.refusal),
 		}
 		if payout.isUnresolved() && isHistoryPruned {
 			result.Err = fmt.Errorf("%w: another copy of the journal may have paid it in a pruned block",
 				ErrOutcomeUnknown)
 		}
-		if payout.Nonce != nil {
+		if payout.Nonce != nil && !isCancellation(r.payments[*payout.Nonce].content) {
 			result.Hash = r.payments[*payout.Nonce].hash
 		} else if payout.Transaction != nil {
 			result.Hash = payout.Transaction.Hash()

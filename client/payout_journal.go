@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	// journalFormatVersion is that of a journal with a nonce key. One of an earlier release keeps
-	// releasedJournalVersion until it is closed, so that an earlier SDK can still finish it.
-	journalFormatVersion   = 4
+	// journalFormatVersion is that of a journal with a cancellation. Any other keeps the oldest version that can hold
+	// it, so that an earlier SDK can still finish it.
+	journalFormatVersion   = 5
+	nonceKeyJournalVersion = 4
 	releasedJournalVersion = 3
 	oldestJournalVersion   = 1
 
@@ -155,22 +156,20 @@ func decodeJournal(encoded []byte) (*journalContents, error) {
 	if err := contents.validate(file.Version); err != nil {
 		return nil, err
 	}
-	if file.Version < journalFormatVersion {
+	if file.Version < nonceKeyJournalVersion {
 		contents.convertReleased()
 	}
 	return contents, nil
 }
 
 func (j *journalContents) validate(version int) error {
-	hasPayout := make([]bool, len(j.Payments))
 	for index, record := range j.Records {
 		switch {
 		case record == nil:
 		case record.Nonce == nil && record.Transaction != nil && record.Transaction.To() != nil:
 			continue
-		case record.Nonce == nil || record.Transaction != nil || version < journalFormatVersion:
+		case record.Nonce == nil || record.Transaction != nil || version < nonceKeyJournalVersion:
 		case *record.Nonce < uint64(len(j.Payments)) && record.Transfer != nil && record.Transfer.Value != nil:
-			hasPayout[*record.Nonce] = true
 			continue
 		}
 		return fmt.Errorf("payout %d has no payment", index)
@@ -178,9 +177,9 @@ func (j *journalContents) validate(version int) error {
 	hasTransaction := slices.ContainsFunc(j.Records,
 		func(record *journalRecord) bool { return record.Transaction != nil })
 	switch {
-	case len(j.Records) == 0 || slices.Contains(hasPayout, false) || j.InitialCount > uint64(len(j.Payments)):
-		return errors.New("it has no payouts, or a payment without one")
-	case version < journalFormatVersion:
+	case version < journalFormatVersion && len(j.Records) == 0 || j.InitialCount > uint64(len(j.Payments)):
+		return errors.New("it has no payouts, or lacks a payment")
+	case version < nonceKeyJournalVersion:
 		return nil
 	case j.NonceKey == nil || j.NonceKey.ToInt().Sign() == 0:
 		return errors.New("it has no nonceKey")
@@ -193,10 +192,19 @@ func (j *journalContents) validate(version int) error {
 // decodePayments does not recover the signatures, which the checksum covers.
 func (j *journalContents) decodePayments() ([]*SignedEnvelope, error) {
 	payments := make([]*SignedEnvelope, len(j.Payments))
+	hasPayout := make([]bool, len(j.Payments))
+	for _, record := range j.Records {
+		if record.Nonce != nil {
+			hasPayout[*record.Nonce] = true
+		}
+	}
 	for nonce, raw := range j.Payments {
 		content := new(envelope.Envelope)
 		if err := content.Decode(raw); err != nil || content.Nonce != uint64(nonce) {
 			return nil, fmt.Errorf("%w: payment %d is not an envelope with that nonce", ErrJournalDamaged, nonce)
+		}
+		if !hasPayout[nonce] && !isCancellation(content) {
+			return nil, fmt.Errorf("%w: payment %d has no payout", ErrJournalDamaged, nonce)
 		}
 		payments[nonce] = &SignedEnvelope{content: content, raw: raw, hash: crypto.Keccak256Hash(raw), sender: j.Payer}
 	}
@@ -204,13 +212,15 @@ func (j *journalContents) decodePayments() ([]*SignedEnvelope, error) {
 }
 
 // write returns once contents are durable. The lock makes a fixed temporary name safe, so crashes leave no growing set of files.
-func (f *journalFile) write(contents *journalContents) error {
+func (f *journalFile) write(contents *journalContents, hasCancellation bool) error {
 	encoded, err := json.Marshal(contents)
 	if err != nil {
 		return err
 	}
-	file := journalFileContents{Version: journalFormatVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}
-	if contents.isReleased() && !contents.IsClosed && len(contents.Payments) == 0 {
+	file := journalFileContents{Version: nonceKeyJournalVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}
+	if hasCancellation {
+		file.Version = journalFormatVersion
+	} else if contents.isReleased() && !contents.IsClosed && len(contents.Payments) == 0 {
 		file.Version = releasedJournalVersion
 	}
 	encoded, err = json.Marshal(file)

@@ -319,12 +319,12 @@ func (r *releasedRun) runReleasedRound(ctx context.Context) (obstacle, err error
 			"or use their nonces, and run again with the same journal", ErrChainReplaced, first, r.key.address)
 	case blocked == nil || !blocked.isDead && refusal == nil:
 		return errors.New("the outcomes of some payments are not final yet"), nil
-	case !blocked.isDead && !r.client.learnBaseFee(refusal):
+	case !blocked.isDead && !isReceiverRefusal(refusal) && !r.client.learnBaseFee(refusal):
 		return nil, describeRefusal(blocked, refusal)
 	}
-	// The payment is rejected, or is signed for a lower base fee, as the later ones then are too.
+	// The payment is rejected, has a refused receiver, or is signed for a lower base fee, as the later ones then are too.
 	end := r.account.nonce + 1
-	if !blocked.isDead {
+	if !blocked.isDead && !isReceiverRefusal(refusal) {
 		end = first + uint64(len(unsent))
 	}
 	if err := r.spendNonces(ctx, end, nil); err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -25,7 +26,8 @@ const maxAdditionBytes = 64 << 10
 // fee.
 //
 //   - The first initialCount nonces each pay one payout of the first run. Every copy of the journal has that order, so
-//     those payments are all sent at once, and the final nonce alone says which are paid.
+//     those payments are all sent at once, and the final nonce alone says which are paid, unless a copy has cancelled
+//     one: see payout_refusal.go.
 //   - Copies may differ in the payouts that were added later. So the next such nonce is signed only when all before it
 //     are final, and the run knows what they have paid. Its envelope pays up to 256 payouts, and names each by a digest
 //     in its access list, from which another copy learns of them.
@@ -55,9 +57,16 @@ type payoutState struct {
 	wasPaidEarlier bool
 	// err is set if the outcome of an earlier release's payment can never be known.
 	err error
+	// refusal wraps ErrPayoutRefused if this run leaves the payout unsigned. cancelledRefusal is the node's refusal of
+	// a payment of this payout alone, whose cancellation is signed.
+	refusal, cancelledRefusal error
+	// isChecked is set once checkReceivers has asked about the payout.
+	isChecked bool
+	// maxGroupSize, unless it is 0, bounds the payouts of an envelope that has this one.
+	maxGroupSize int
 }
 
-func (p *payoutState) isUnresolved() bool { return !p.IsPaid && p.err == nil }
+func (p *payoutState) isUnresolved() bool { return !p.IsPaid && p.err == nil && p.refusal == nil }
 
 // needsSignature reports whether the payout has no payment that has executed, or still can.
 func (p *payoutState) needsSignature() bool {
@@ -83,6 +92,9 @@ func (r *payoutRun) readNonceKey(ctx context.Context, from *FinalView) (err erro
 }
 
 func (r *payoutRun) payAll(ctx context.Context) error {
+	if err := r.checkReceivers(ctx); err != nil {
+		return err
+	}
 	var lastObstacle error
 	for slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
 		obstacle, err := r.runRound(ctx)
@@ -91,6 +103,9 @@ func (r *payoutRun) payAll(ctx context.Context) error {
 		}
 		if err == nil {
 			err = r.checkUsedNonces(ctx)
+		}
+		if err == nil {
+			err = r.checkReceivers(ctx)
 		}
 		if err != nil {
 			return addObstacle(ctx, err, lastObstacle)
@@ -110,6 +125,12 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 	}
 	first := r.view.nonce
 	unsent := r.payments[first:max(first+1, r.journal.InitialCount)]
+	if hasCancellation(unsent) {
+		// A restore may have removed the marker.
+		if err := r.sendMarker(ctx); err != nil {
+			return nil, err
+		}
+	}
 	sentCount, refusal := sendInOrder(ctx, r.client, unsent)
 	r.view, err = r.view.waitForNonce(ctx, first+uint64(sentCount))
 	if err != nil || !isVerdict(refusal) {
@@ -122,14 +143,21 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 	case err != nil || blocked.Nonce() < r.view.nonce:
 		return refusal, err
 	case outcome.isDead:
-		return refusal, r.signAgain(ctx, unsent[sentCount:sentCount+1])
+		return refusal, r.signRejectedAgain(ctx, unsent[sentCount:])
 	case r.client.learnBaseFee(refusal):
 		return refusal, r.signAgain(ctx, unsent[sentCount:])
 	}
-	index := slices.IndexFunc(r.payouts, func(payout *payoutState) bool {
-		return payout.Nonce != nil && *payout.Nonce == blocked.Nonce()
-	})
-	return nil, describeRefusal(r.payouts[index], refusal)
+	// The results must show the payments before the refused one.
+	if err := r.checkUsedNonces(ctx); err != nil {
+		return nil, err
+	}
+	switch {
+	case isCancellation(blocked.content):
+		return nil, describeRefusedCancellation(refusal)
+	case isReceiverRefusal(refusal):
+		return refusal, r.cancelPayment(ctx, blocked.Nonce(), refusal)
+	}
+	return nil, describeRefusal(r.selectPayoutsAt(blocked.Nonce())[0], refusal)
 }
 
 // signNextPayments signs the payouts of a new journal, or the next added ones if no payment is open.
@@ -139,7 +167,7 @@ func (r *payoutRun) signNextPayments(ctx context.Context) error {
 	}
 	unsigned := r.selectPayouts((*payoutState).needsSignature)
 	groups := [][]*payoutState{selectAddition(unsigned)}
-	isInitial := len(r.journal.Records) == 0
+	isInitial := len(r.journal.Records) == 0 && len(r.payments) == 0
 	if isInitial {
 		groups = slices.Collect(slices.Chunk(unsigned, 1))
 	}
@@ -166,10 +194,11 @@ func (r *payoutRun) signNextPayments(ctx context.Context) error {
 
 // selectAddition returns the first of unsigned that fit into one envelope.
 func selectAddition(unsigned []*payoutState) []*payoutState {
-	byteCount := 0
+	byteCount, maxCount := 0, envelope.MaxCallCount
 	for index, payout := range unsigned {
 		byteCount += len(payout.transfer.Memo)
-		if index == envelope.MaxCallCount || index > 0 && byteCount > maxAdditionBytes {
+		maxCount = min(maxCount, cmp.Or(payout.maxGroupSize, maxCount))
+		if index >= maxCount || index > 0 && byteCount > maxAdditionBytes {
 			return unsigned[:index]
 		}
 	}
@@ -212,18 +241,45 @@ func (r *payoutRun) signContents(ctx context.Context, contents []*envelope.Envel
 	return signed, group.Wait()
 }
 
-// signAgain gives consecutive payments a new hash and the current fee cap.
+// signRejectedAgain signs the rejected ones among payments again. A void rejects many together, so it reads on until a
+// request's worth of them has none.
+func (r *payoutRun) signRejectedAgain(ctx context.Context, payments []*SignedEnvelope) error {
+	for chunk := range slices.Chunk(payments, maxRequestPayments) {
+		first := chunk[0].Nonce()
+		rejected := make([]*SignedEnvelope, len(chunk))
+		err := runLookups(ctx, chunk, func(ctx context.Context, payment *SignedEnvelope) error {
+			outcome, err := r.view.getOutcome(ctx, payment)
+			if outcome.isDead {
+				rejected[payment.Nonce()-first] = payment
+			}
+			return err
+		})
+		rejected = slices.DeleteFunc(rejected, func(payment *SignedEnvelope) bool { return payment == nil })
+		if err != nil || len(rejected) == 0 {
+			return err
+		}
+		if err := r.signAgain(ctx, rejected); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// signAgain gives payments a new hash and the current fee cap.
 func (r *payoutRun) signAgain(ctx context.Context, payments []*SignedEnvelope) error {
 	contents := make([]*envelope.Envelope, len(payments))
 	for index, payment := range payments {
 		contents[index] = new(*payment.content)
 	}
 	signed, err := r.signContents(ctx, contents)
-	if err == nil {
-		copy(r.payments[payments[0].Nonce():], signed)
-		r.isDurable = false
+	if err != nil {
+		return err
 	}
-	return err
+	for _, payment := range signed {
+		r.payments[payment.Nonce()] = payment
+	}
+	r.isDurable = false
+	return nil
 }
 
 // checkUsedNonces marks the payouts that the nonces below the view's have paid.
@@ -255,29 +311,44 @@ func (r *payoutRun) lookUpOwnPayments(
 	ctx context.Context, byNonce map[uint64][]*payoutState,
 ) (unknown []uint64, _ error) {
 	storedEnd := min(r.view.nonce, uint64(len(r.payments)))
-	isKnown := make([]bool, r.view.nonce)
+	outcomes := make([]finalOutcome, r.view.nonce-r.checkedNonce)
 	err := runLookups(ctx, r.payments[min(r.checkedNonce, storedEnd):storedEnd],
-		func(ctx context.Context, payment *SignedEnvelope) error {
-			nonce := payment.Nonce()
-			outcome, err := r.view.getOutcome(ctx, payment)
-			isSettled := nonce < r.journal.InitialCount || byNonce[nonce][0].IsPaid
-			isKnown[nonce] = outcome.isFinal || outcome.undecidable != nil && isSettled
-			if isKnown[nonce] {
-				markPaid(byNonce[nonce], outcome.position)
-			}
+		func(ctx context.Context, payment *SignedEnvelope) (err error) {
+			outcomes[payment.Nonce()-r.checkedNonce], err = r.view.getOutcome(ctx, payment)
 			return err
 		})
-	for nonce := r.checkedNonce; nonce < r.view.nonce; nonce++ {
-		if !isKnown[nonce] {
-			unknown = append(unknown, nonce)
+	if err != nil {
+		return nil, err
+	}
+	mayBeCancelled := false
+	if slices.ContainsFunc(outcomes, func(outcome finalOutcome) bool { return outcome.undecidable != nil }) {
+		mayBeCancelled, err = r.hasMarker(ctx)
+		if err != nil {
+			return nil, err
 		}
 	}
-	return unknown, err
+	for index, outcome := range outcomes {
+		nonce := r.checkedNonce + uint64(index)
+		isImplied := nonce < r.journal.InitialCount && !mayBeCancelled || isSettled(byNonce[nonce])
+		switch {
+		case !outcome.isFinal && (outcome.undecidable == nil || !isImplied):
+			unknown = append(unknown, nonce)
+		case isCancellation(r.payments[nonce].content):
+			releasePayouts(byNonce[nonce])
+		default:
+			markPaid(byNonce[nonce], outcome.position)
+		}
+	}
+	return unknown, nil
 }
+
+// isSettled takes the payouts of one nonce, and reports whether a run has seen a final payment or cancellation use it.
+func isSettled(payouts []*payoutState) bool { return len(payouts) == 0 || payouts[0].IsPaid }
 
 func markPaid(payouts []*payoutState, position Position) {
 	for _, payout := range payouts {
 		payout.IsPaid = true
+		payout.refusal = nil
 		if position != (Position{}) {
 			payout.Position = position
 		}
@@ -291,14 +362,28 @@ func (r *payoutRun) adoptPayments(ctx context.Context, nonces []uint64, byNonce 
 	if err != nil && !isPruned {
 		return quoteError(err)
 	}
+	mayBeCancelled := false
+	if isPruned {
+		var markerError error
+		mayBeCancelled, markerError = r.hasMarker(ctx)
+		if markerError != nil {
+			return markerError
+		}
+	}
 	for _, nonce := range nonces {
 		executed := found[nonce]
+		wasSettled := nonce < uint64(len(r.payments)) && isSettled(byNonce[nonce])
 		switch {
-		case executed == nil && nonce >= r.journal.InitialCount:
+		case executed == nil && (nonce >= r.journal.InitialCount || mayBeCancelled):
 			return r.describePrunedPayments(ctx, err)
 		case executed == nil:
 			markPaid(byNonce[nonce], Position{})
 			continue
+		case wasSettled && isCancellation(executed.Envelope.Envelope) != isCancellation(r.payments[nonce].content):
+			return fmt.Errorf("%w: since a restore of the chain, another copy of %s has used nonce %d for payment %s; "+
+				"use that copy", ErrJournalOutdated, r.file.path, nonce, executed.Hash)
+		case isCancellation(executed.Envelope.Envelope):
+			releasePayouts(r.selectPayoutsAt(nonce))
 		case nonce >= r.journal.InitialCount:
 			if err := r.assignAddition(executed); err != nil {
 				return err
@@ -335,7 +420,7 @@ func (r *payoutRun) assignAddition(executed *listedPayment) error {
 		if isDisplaced {
 			displaced = append(displaced, payout)
 		}
-		if isDisplaced || payout.needsSignature() {
+		if isDisplaced || payout.needsSignature() || payout.refusal != nil {
 			digest := r.computeDigest(payout)
 			unpaid[digest] = append(unpaid[digest], payout)
 		}
@@ -396,7 +481,7 @@ func (r *payoutRun) writeJournal() error {
 	for nonce, payment := range r.payments {
 		r.journal.Payments[nonce] = payment.raw
 	}
-	err := r.file.write(r.journal)
+	err := r.file.write(r.journal, hasCancellation(r.payments))
 	r.isDurable = err == nil
 	if err != nil {
 		return fmt.Errorf("write the payout journal: %w", err)

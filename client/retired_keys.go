@@ -23,12 +23,14 @@ const (
 	changeSampleCount = 3
 	// changeSampleTimeout bounds the wait for those requests. It exceeds the 500 ms for which a stale node holds a read.
 	changeSampleTimeout = 2 * time.Second
+	// changeRetryTimeout is how long a refresh that gets no list is repeated. It outlasts a takeover.
+	changeRetryTimeout = 3 * time.Second
 	// changeListLifetimeBlocks is below the notice of a change, so a list is refreshed before a new change takes effect.
 	changeListLifetimeBlocks = chain.MinNoticeBlockCount / 2
 )
 
-// ErrNoConfigChanges means that no gateway sent a valid list of configuration changes.
-var ErrNoConfigChanges = errors.New("no gateway sent its configuration changes")
+// ErrNoConfigChanges means that no gateway sent a valid list of configuration changes, as none does without a quorum.
+var ErrNoConfigChanges = errors.New("no gateway sent its configuration changes, so retired keys cannot be ruled out")
 
 // LoadVerifier is NewVerifier for the genesis file at genesisPath. It also learns the configuration changes in the
 // file changes.json of the same directory, if that exists.
@@ -55,45 +57,59 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 }
 
 // RefreshConfigChanges gives verifier the configuration changes that up to three gateways report within 2 s.
-// ProvePayment and VerifyPayment call it. It fails with ErrNoConfigChanges if none answers, and with
+// ProvePayment and VerifyPayment call it, and return its error. That is ErrNoConfigChanges if none answers for 3 s, and
 // ErrInvalidConfigChange if two signed lists conflict, which suggests that retired producer keys were stolen.
 func (c *Client) RefreshConfigChanges(ctx context.Context, verifier *Verifier) error {
+	deadline := time.Now().Add(changeRetryTimeout)
+	for failureCount := 0; ; failureCount++ {
+		err := c.sampleConfigChanges(ctx, verifier)
+		if !errors.Is(err, ErrNoConfigChanges) || time.Now().After(deadline) {
+			return err
+		}
+		if c.waitAfterMissingAnswer(ctx, failureCount, err) != nil {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
+	}
+}
+
+func (c *Client) sampleConfigChanges(ctx context.Context, verifier *Verifier) error {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, changeSampleTimeout)
 	defer cancel()
-	answers := make(chan *chain.Schedule, changeSampleCount)
-	for _, target := range c.selectChangeSources() {
-		go func() { answers <- target.fetchSchedule(ctx, verifier.genesis, startTime.Add(changeSampleTimeout)) }()
+	type answer struct {
+		changes []ConfigChange
+		err     error
 	}
-	hasList := false
+	answers := make(chan answer, changeSampleCount)
+	for _, target := range c.selectChangeSources() {
+		go func() {
+			changes, err := target.fetchChanges(ctx, verifier.genesis, startTime.Add(changeSampleTimeout))
+			answers <- answer{changes, err}
+		}()
+	}
+	var failures []error
 	for range changeSampleCount {
-		schedule := <-answers
-		if schedule == nil {
-			continue
-		}
-		if err := verifier.LearnConfigChanges(schedule.Changes); err != nil {
+		next := <-answers
+		if next.err != nil {
+			failures = append(failures, next.err)
+		} else if err := verifier.LearnConfigChanges(next.changes); err != nil {
 			return err
 		}
-		hasList = true
 	}
-	if !hasList {
-		return ErrNoConfigChanges
+	if len(failures) == changeSampleCount {
+		return fmt.Errorf("%w: %s", ErrNoConfigChanges, failures[0].Error())
 	}
 	verifier.refreshTime.Store(&startTime)
 	return nil
 }
 
-// refreshExpiredChanges lets a proof be checked with the remembered list if no gateway answers, as none does without
-// a quorum. A refusal to go on would protect nobody: a gateway that withholds the list can as well send an empty one.
+// refreshExpiredChanges is RefreshConfigChanges, unless verifier has a list that no new change can have outdated.
 func (c *Client) refreshExpiredChanges(ctx context.Context, verifier *Verifier) error {
 	refreshTime := verifier.refreshTime.Load()
 	if refreshTime != nil && time.Since(*refreshTime) < changeListLifetimeBlocks*verifier.genesis.Interval() {
 		return nil
 	}
-	if err := c.RefreshConfigChanges(ctx, verifier); !errors.Is(err, ErrNoConfigChanges) {
-		return err
-	}
-	return nil
+	return c.RefreshConfigChanges(ctx, verifier)
 }
 
 // selectChangeSources returns changeSampleCount gateways: the current one and those after it that have no penalty,
@@ -105,18 +121,16 @@ func (c *Client) selectChangeSources() []*gateway {
 	return slices.Repeat(append([]*gateway{current}, others...), changeSampleCount)[:changeSampleCount]
 }
 
-// fetchSchedule returns nil unless the gateway sends a valid list. It penalizes a gateway that is silent at deadline.
-func (g *gateway) fetchSchedule(ctx context.Context, genesis *chain.Genesis, deadline time.Time) *chain.Schedule {
+// fetchChanges fails unless the gateway sends a valid list. It penalizes a gateway that is silent at deadline.
+func (g *gateway) fetchChanges(ctx context.Context, genesis *chain.Genesis, deadline time.Time) ([]ConfigChange, error) {
 	var changes []ConfigChange
-	if g.rpc.CallContext(ctx, &changes, "zanzibar_getConfigChanges") != nil {
-		if now := time.Now(); !now.Before(deadline) {
+	if err := g.rpc.CallContext(ctx, &changes, "zanzibar_getConfigChanges"); err != nil {
+		now := time.Now()
+		if !now.Before(deadline) {
 			g.timeoutTime.Store(&now)
 		}
-		return nil
+		return nil, err
 	}
 	schedule, err := chain.Schedule{Genesis: genesis}.Merge(changes)
-	if err != nil {
-		return nil
-	}
-	return &schedule
+	return schedule.Changes, err
 }

@@ -78,3 +78,13 @@ func TestDefaultOptionsSignOnlyForTheDevnet(t *testing.T) {
 	require.NoError(t, err)
 	wallet.Close()
 }
+
+func TestProvePaymentRefusesWithoutTheListOfChanges(t *testing.T) {
+	t.Parallel()
+	verifier, steps := readScenario(t, "a replaced broker key acknowledges nothing")
+	forged := steps[1].Get("proof")
+	hash := common.HexToHash(forged.Get("transactionHash").Str)
+	connection := newClient(t, startGatewayWithChanges(t, `"withheld"`, forged))
+	_, _, err := connection.ProvePayment(newContext(t), verifier, hash)
+	require.ErrorIs(t, err, client.ErrNoConfigChanges)
+}

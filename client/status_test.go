@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -128,4 +130,39 @@ func TestStatusOfAPrunedPaymentIsAnErrorThatIsNoRefusal(t *testing.T) {
 	_, err = getStatus(2)
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	require.Zero(t, getCode(err))
+}
+
+// restoreChain makes the cache see the loss of all its payments, whatever witness it checks.
+func restoreChain(cache *outcomeCache) { cache.recordWitnessCheck(cache.witness, false) }
+
+func mergeNumberedStatus(cache *outcomeCache, number uint64, status Status) error {
+	hash := common.Hash(sha256.Sum256(binary.BigEndian.AppendUint64(nil, number)))
+	_, err := cache.merge(hash, &PaymentStatus{Status: status, Position: Position{BlockNumber: 1}}, true)
+	return err
+}
+
+func TestRestoreAfterAMillionStatusesAffectsNoOtherHash(t *testing.T) {
+	const finalCount, otherCount = 1_000_000, 20_000
+	cache := newOutcomeCache(maxCachedOutcomes)
+	for number := range uint64(finalCount) {
+		require.NoError(t, mergeNumberedStatus(cache, number, StatusFinal))
+	}
+	restoreChain(cache)
+	require.ErrorIs(t, mergeNumberedStatus(cache, 0, StatusUnknown), ErrChainReplaced)
+	for number := range uint64(otherCount) {
+		require.NoError(t, mergeNumberedStatus(cache, finalCount+number, StatusUnknown))
+	}
+}
+
+func TestMatchOfTheFilterIsOnlyADoubt(t *testing.T) {
+	cache := newOutcomeCache(1)
+	cache.generationSize = 2
+	for number := range uint64(10) {
+		require.NoError(t, mergeNumberedStatus(cache, number, StatusFinal))
+	}
+	_, isDue := cache.getDueWitness()
+	require.True(t, isDue)
+	restoreChain(cache)
+	require.ErrorIs(t, mergeNumberedStatus(cache, 0, StatusUnknown), ErrOutcomeUnknown)
+	require.ErrorIs(t, mergeNumberedStatus(cache, 7, StatusUnknown), ErrChainReplaced)
 }

@@ -52,7 +52,7 @@ func (f *verifyFlags) loadVerifier(
 		return verifier, sources, nil
 	}
 	if err := cluster.RefreshConfigChanges(ctx, verifier); errors.Is(err, client.ErrNoConfigChanges) {
-		return verifier, sources, nil
+		return nil, nil, fmt.Errorf("%w; try again, or check a proof file offline, with a current %s", err, publishedPath)
 	} else if err != nil {
 		return nil, nil, err
 	}

@@ -8,11 +8,15 @@ import {
   decodeUint32, decodeUint64,
 } from "./decode.js";
 import { encodeInteger, type Genesis, type SigningKeys } from "./genesis.js";
+import { getRetryAfterMilliseconds } from "./retryafter.js";
 import { checkProducerMajority, decodeProducerSignatures, isSignedBy } from "./signature.js";
 
 const maxChangeCount = 1024;
 const changeSampleCount = 3;
 const changeSampleTimeoutMilliseconds = 2000;
+/** How long a refresh that gets no list is repeated. It outlasts a takeover. */
+const changeRetryTimeoutMilliseconds = 3000;
+const changeRetryDelayMilliseconds = 250;
 /** Half of the shortest notice of a change: 10 blocks of 100 ms. */
 const changeListLifetimeMilliseconds = 500;
 const newestBlock = 2n ** 64n - 1n;
@@ -41,6 +45,11 @@ const settingRules = new Map<string, SettingRule>([
 /** Reports a list of changes that is malformed, unauthorized, or in conflict with the known one. */
 export class InvalidConfigChangeError extends Error {
   override readonly name = "InvalidConfigChangeError";
+}
+
+/** Reports that no gateway sent a valid list of changes, as none does without a quorum. Try again later. */
+export class NoConfigChangesError extends Error {
+  override readonly name = "NoConfigChangesError";
 }
 
 const decodeChangeFields = createStrictObjectDecoder({
@@ -203,7 +212,9 @@ async function sampleChanges(client: Requester, genesis: Genesis): Promise<{ lis
 export async function fetchConfigChanges(client: Requester, genesis: Genesis): Promise<void> {
   const { lists, failure } = await sampleChanges(client, genesis);
   if (lists.length === 0) {
-    throw failure ?? new Error(`no gateway sent its configuration changes within ${changeSampleTimeoutMilliseconds} ms`);
+    const reason = failure instanceof Error ? failure.message : `no answer within ${changeSampleTimeoutMilliseconds} ms`;
+    const message = `no gateway sent its configuration changes, so retired keys cannot be ruled out: ${reason}`;
+    throw new NoConfigChangesError(message, { cause: failure });
   }
   for (const list of lists) learnConfigChanges(genesis, list);
 }
@@ -211,14 +222,20 @@ export async function fetchConfigChanges(client: Requester, genesis: Genesis): P
 /** When the last refreshConfigChanges that got a list started, for each result of parseGenesis. */
 const refreshTimes = new WeakMap<Genesis, number>();
 
-/**
- * Is fetchConfigChanges, unless the list is recent. If no gateway answers, as none does without a quorum, it leaves the
- * remembered list: a gateway that withholds the list can as well send an empty one.
- */
+/** Is fetchConfigChanges with retries, unless the list is recent. */
 export async function refreshConfigChanges(client: Requester, genesis: Genesis): Promise<void> {
-  const startTime = performance.now();
-  if (startTime - (refreshTimes.get(genesis) ?? -Infinity) < changeListLifetimeMilliseconds) return;
-  const { lists } = await sampleChanges(client, genesis);
-  for (const list of lists) learnConfigChanges(genesis, list);
-  if (lists.length > 0) refreshTimes.set(genesis, startTime);
+  const deadline = performance.now() + changeRetryTimeoutMilliseconds;
+  for (;;) {
+    const startTime = performance.now();
+    if (startTime - (refreshTimes.get(genesis) ?? -Infinity) < changeListLifetimeMilliseconds) return;
+    try {
+      await fetchConfigChanges(client, genesis);
+      refreshTimes.set(genesis, startTime);
+      return;
+    } catch (error) {
+      if (!(error instanceof NoConfigChangesError) || performance.now() >= deadline) throw error;
+      const delayMilliseconds = changeRetryDelayMilliseconds + getRetryAfterMilliseconds(error.cause);
+      await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
+    }
+  }
 }

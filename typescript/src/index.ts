@@ -1,5 +1,7 @@
 export { defineZanzibarChain, type ReceiptExtension, type ZanzibarChain, type ZanzibarChainOptions } from "./chain.js";
-export { fetchConfigChanges, getConfigChanges, InvalidConfigChangeError, learnConfigChanges } from "./changes.js";
+export {
+  fetchConfigChanges, getConfigChanges, InvalidConfigChangeError, learnConfigChanges, NoConfigChangesError,
+} from "./changes.js";
 export {
   assetAbi, authorityAbi, authorityAddress, holdsAbi, holdsAddress, nonceAbi, nonceAddress,
 } from "./contracts.js";

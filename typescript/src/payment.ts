@@ -73,6 +73,7 @@ const decodeStatus = createObjectDecoder({ status: decodeString, finalHeight: de
  * Fetches a preconfirmed or final payment and its proof through a viem client, and verifies both, so the result needs no
  * trust in the gateway. Throws NoProofError, InvalidProofError, or another error if no node can answer: then try again.
  * It also gives genesis the configuration changes that several gateways report, so that it refuses replaced keys.
+ * Without that list it throws NoConfigChangesError.
  *
  * Behind a load balancer each call may reach another gateway, which may be behind or frozen. So a missing answer is
  * requested again, and NoProofError needs a node whose final height advances during the call.

@@ -99,6 +99,7 @@ function proveThroughNode(proofs: unknown[], rawTransactions: unknown[], statuse
   const cycles: Record<string, unknown[]> = { zanzibar_getPaymentProof: proofs, eth_getRawTransactionByHash: rawTransactions, zanzibar_getTransactionStatus: statuses };
   let finalHeight = 1;
   const request = async ({ method }: { method: string }): Promise<unknown> => {
+    if (method === "zanzibar_getConfigChanges") return [];
     const answer = cycles[method]?.shift();
     cycles[method]?.push(answer);
     return method === "zanzibar_getTransactionStatus" ? { finalHeight: numberToHex(++finalHeight), hasQuorum: true, ...(answer as object) } : answer;
@@ -159,4 +160,6 @@ test("provePayment refuses a retired key that another gateway reports", async ()
     await assert.rejects(provePayment(client, ownGenesis, forged.transactionHash), InvalidProofError);
     assert.throws(() => verifyProof(ownGenesis, forged, forged.transactionHash), InvalidProofError);
   }
+  const withholding = createClient({ transport: createGateway("refused") });
+  await assert.rejects(provePayment(withholding, parseGenesis(file.genesis), forged.transactionHash), /retired keys cannot be ruled out/);
 });

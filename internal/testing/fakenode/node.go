@@ -2,6 +2,7 @@
 package fakenode
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -29,6 +30,8 @@ type Chain struct {
 	// Signers sign each block as final. Nil selects a quorum.
 	Signers []uint8
 	Changes []chain.ConfigChange
+	// RefusesChanges makes zanzibar_getConfigChanges fail.
+	RefusesChanges bool
 }
 
 // Node is a server on loopback.
@@ -103,7 +106,13 @@ func (s service) BlockNumber() hexutil.Uint64 {
 	return hexutil.Uint64(len(s.node.shown.Load().Blocks) - 1)
 }
 
-func (s service) GetConfigChanges() []chain.ConfigChange { return s.node.shown.Load().Changes }
+func (s service) GetConfigChanges() ([]chain.ConfigChange, error) {
+	shown := s.node.shown.Load()
+	if shown.RefusesChanges {
+		return nil, errors.New("refused")
+	}
+	return shown.Changes, nil
+}
 
 func (s service) findBlock(number hexutil.Uint64) (*chain.Block, error) {
 	shown := s.node.shown.Load()

@@ -7,11 +7,13 @@ package finalchain
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -31,6 +33,9 @@ const (
 	// stallTimeout is the time without a new final block after which the next node is asked.
 	stallTimeout = 3 * time.Second
 	retryDelay   = 200 * time.Millisecond
+
+	// changeListLifetimeBlocks is below the notice of a change, so a list is refreshed before a new change takes effect.
+	changeListLifetimeBlocks = chain.MinNoticeBlockCount / 2
 
 	// callTimeout bounds one call with its failovers. It allows for a block of chain.MaxBlockByteLimit at 5 MB/s.
 	callTimeout     = 2 * time.Minute
@@ -94,6 +99,8 @@ type Source struct {
 	// cache holds final blocks by the hash of their parent.
 	cache *bytecache.Cache[common.Hash, *chain.Block]
 	reads singleflight.Group
+	// changeListTime is the start of the last refreshConfigChanges that succeeded, or nil.
+	changeListTime atomic.Pointer[time.Time]
 
 	mu struct {
 		sync.Mutex
@@ -190,21 +197,33 @@ func (s *Source) retry(ctx context.Context, attempt func(*client.Client) error) 
 		if err := ctxtime.Sleep(ctx, s.options.Genesis.Scale(retryDelay)); err != nil {
 			return err
 		}
-		s.refreshConfigChanges(ctx)
 	}
 }
 
-// refreshConfigChanges learns the keys of blocks whose ancestors the Source has not read.
-func (s *Source) refreshConfigChanges(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, s.options.Genesis.Scale(stallTimeout))
-	defer cancel()
-	changes, err := s.getClient().GetConfigChanges(ctx)
-	if err == nil {
-		err = s.LearnConfigChanges(changes)
+// refreshConfigChanges precedes each check of a signature, because blocks that are forged with retired keys omit the
+// change that retired them. It fails unless a node sends the list, or has done so recently.
+func (s *Source) refreshConfigChanges(ctx context.Context, nodes *client.Client) error {
+	startTime := time.Now()
+	listTime := s.changeListTime.Load()
+	if listTime != nil && startTime.Sub(*listTime) < changeListLifetimeBlocks*s.options.Genesis.Interval() {
+		return nil
 	}
+	genesisJSON, err := json.Marshal(s.options.Genesis)
 	if err != nil {
-		s.options.Logger.Warn("cannot read the configuration changes", "reason", err)
+		return err
 	}
+	sampled, err := client.NewVerifier(genesisJSON)
+	if err != nil {
+		return err
+	}
+	if err := nodes.RefreshConfigChanges(ctx, sampled); err != nil {
+		return err
+	}
+	if err := s.LearnConfigChanges(sampled.GetConfigChanges()); err != nil {
+		return err
+	}
+	s.changeListTime.Store(&startTime)
+	return nil
 }
 
 // ReadBlocks waits for at least one final block after the given one, and returns consecutive blocks with decoded
@@ -244,7 +263,6 @@ func (s *Source) HasBlock(ctx context.Context, number uint64, hash common.Hash) 
 // FindPositionBefore returns the position from which ReadBlocks begins with the block number, which is at least 1.
 // It waits until that block is final, and does not need the one before it.
 func (s *Source) FindPositionBefore(ctx context.Context, number uint64) (Position, error) {
-	s.refreshConfigChanges(ctx)
 	seal, err := s.waitForSeal(ctx, number)
 	if err != nil {
 		return Position{}, err

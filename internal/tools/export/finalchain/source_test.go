@@ -171,6 +171,14 @@ func TestKeyChanges(t *testing.T) {
 
 	// Without a stored list, it asks the nodes.
 	requireBlocks(t, fakenode.OpenSource(t, 0, honest), branch.Blocks[12:])
+
+	// It takes no block before one of them has sent the list.
+	withholding := fakenode.Start(t, thief, fakenode.Chain{Blocks: forged.Blocks, RefusesChanges: true})
+	requireBlocks(t, fakenode.OpenSource(t, 0, withholding, honest), branch.Blocks)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := fakenode.OpenSource(t, 0, withholding).ReadBlocks(ctx, finalchain.GetPosition(forged.Blocks[0].SealEntry()))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
 func TestEndlessResponseIsCutOff(t *testing.T) {

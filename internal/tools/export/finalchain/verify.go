@@ -31,6 +31,9 @@ func (s *Source) fetchNextRun(ctx context.Context, nodes *client.Client, after P
 	if err != nil {
 		return nil, err
 	}
+	if err := s.refreshConfigChanges(ctx, nodes); err != nil {
+		return nil, err
+	}
 	for index, block := range blocks {
 		if err := s.verifyBlock(block); err != nil {
 			return nil, err
@@ -150,6 +153,9 @@ func (s *Source) verifyFinality(ctx context.Context, nodes *client.Client, seal 
 func (s *Source) fetchFinalSeal(ctx context.Context, nodes *client.Client, number uint64) (*chain.Entry, error) {
 	block, err := fetchBlock(ctx, nodes, number)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.refreshConfigChanges(ctx, nodes); err != nil {
 		return nil, err
 	}
 	if err := s.verifyBlock(block); err != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
@@ -93,6 +94,10 @@ func newExportPostgresCommand() *cobra.Command {
 	lastBlock := flags.Uint64("to-block", 0, "exit once the database has the block with this `number`")
 	acceptLossAfter := flags.Uint64("accept-loss-after", 0,
 		"follow a chain that a recovery has replaced after this `block`")
+	var lostHash common.Hash
+	flags.TextVar(&lostHash, "lost-hash", common.Hash{},
+		"`hash` of the last exported block, to accept a second loss after the same block")
+	flags.Lookup("lost-hash").DefValue = ""
 	cobra.CheckErr(command.MarkFlagRequired("database"))
 	command.RunE = func(*cobra.Command, []string) error {
 		logger := newExportLogger(command)
@@ -101,7 +106,7 @@ func newExportPostgresCommand() *cobra.Command {
 			return err
 		}
 		defer source.Close()
-		options := postgres.Options{DatabaseURL: *databaseURL, Source: source, Logger: logger}
+		options := postgres.Options{DatabaseURL: *databaseURL, Source: source, Logger: logger, LostHash: lostHash}
 		options.ReadAccounts = func() (*ledger.Ledger, error) {
 			bundlePath := provision.GetBundlePath(chainFlags.target.directory, wire.Producer(0))
 			path := cmp.Or(*accountsPath, filepath.Join(bundlePath, accountsFileName))

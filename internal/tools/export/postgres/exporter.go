@@ -6,6 +6,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
@@ -41,8 +43,9 @@ const (
 )
 
 // transientClasses are the SQLSTATE classes that can end without a change to the exporter: connection, transaction
-// state, rollback, resources, object state, operator intervention and system errors.
-var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
+// state, rollback, resources, object state, operator intervention and system errors. XX000 is what a race in the
+// catalog, a pooler or a managed service's failover reports, unlike the rest of its class, which is corruption.
+var transientClasses = []string{"08", "25", "40", "53", "55", "57", "58", "XX000"}
 
 // Options configure Run.
 type Options struct {
@@ -55,7 +58,9 @@ type Options struct {
 	LastBlock *uint64
 	// AcceptLossAfter, unless it is nil, lets Run follow a replaced chain whose last common block has that number.
 	AcceptLossAfter *uint64
-	Logger          *slog.Logger
+	// LostHash must be that of the last exported block if a loss after the same block has been accepted before.
+	LostHash common.Hash
+	Logger   *slog.Logger
 }
 
 // permanentError marks a failure that a new session would repeat.
@@ -106,6 +111,12 @@ func runWithLayout(ctx context.Context, options Options, layout layout) error {
 	if err != nil {
 		return err
 	}
+	// Unlike a deadline of the whole call, this timeout applies to each host of the URL.
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	if config.ValidateConnect == nil {
+		// A standby would otherwise take every connection, and refuse every write.
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
 	e := &exporter{Options: options, config: config, layout: layout}
 	for {
 		err := e.runSession(ctx)
@@ -123,12 +134,12 @@ func runWithLayout(ctx context.Context, options Options, layout layout) error {
 }
 
 func (e *exporter) openConnection(ctx context.Context) (*pgx.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(connectTimeout, e.config.ConnectTimeout))
-	defer cancel()
 	connection, err := pgx.ConnectConfig(ctx, e.config)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
 	if _, err := connection.Exec(ctx, connectionSettings); err != nil {
 		return nil, errors.Join(err, connection.Close(ctx))
 	}

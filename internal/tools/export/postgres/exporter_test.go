@@ -54,6 +54,11 @@ func TestExport(t *testing.T) {
 		"wrong opening balances":  (*fixture).testWrongOpeningBalances,
 		"pruned history":          (*fixture).testPrunedHistory,
 		"replaced chain":          (*fixture).testReplacedChain,
+		"replaced and pruned":     (*fixture).testReplacedChainWithRetention,
+		"second restore":          (*fixture).testSecondRestoreOfOneBackup,
+		"publication":             (*fixture).testRewindWithPublication,
+		"prepared schema":         (*fixture).testSchemaOfAnAdministrator,
+		"internal error":          (*fixture).testInternalError,
 		"outdated position":       (*fixture).testOutdatedPosition,
 		"failed transaction":      (*fixture).testFailedTransaction,
 		"paused exporter":         (*fixture).testPausedExporter,
@@ -61,15 +66,19 @@ func TestExport(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := &fixture{T: t, network: chainfixture.NewNetwork(1), random: rand.New(rand.NewPCG(1, 2))}
-			f.branch = f.network.NewBranch()
-			f.addBlocks(20)
-			f.node = fakenode.Start(t, f.network, fakenode.Chain{Blocks: f.branch.Blocks})
-			f.url = server.CreateDatabase(t)
-			f.connection = pgtest.Connect(t, f.url)
-			test(f)
+			test(newFixture(t, server))
 		})
 	}
+}
+
+func newFixture(t *testing.T, server *pgtest.Server) *fixture {
+	f := &fixture{T: t, network: chainfixture.NewNetwork(1), random: rand.New(rand.NewPCG(1, 2))}
+	f.branch = f.network.NewBranch()
+	f.addBlocks(20)
+	f.node = fakenode.Start(t, f.network, fakenode.Chain{Blocks: f.branch.Blocks})
+	f.url = server.CreateDatabase(t)
+	f.connection = pgtest.Connect(t, f.url)
+	return f
 }
 
 func (f *fixture) drawTransfer() chainfixture.Transfer {

@@ -1,6 +1,11 @@
 -- docs/export.md describes these tables. Rows are only appended, in the order of their keys, so the cost of a
 -- payment does not depend on the number of wallets.
-CREATE SCHEMA IF NOT EXISTS zanzibar;
+-- IF NOT EXISTS would need the right to create a schema, also if an administrator has made this one.
+DO $$ BEGIN
+    IF to_regnamespace('zanzibar') IS NULL THEN
+        CREATE SCHEMA zanzibar;
+    END IF;
+END $$;
 
 -- One row. Every transaction of the exporter begins by updating it from the block hash that it expects.
 CREATE TABLE zanzibar.export_state (

@@ -5,7 +5,6 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/jackc/pgx/v5"
@@ -121,10 +120,11 @@ func (e *exporter) rewindToCommonBlock(
 	if err != nil {
 		return nil, fmt.Errorf("%w; find the last common block: %w", replaced, err)
 	}
-	if e.AcceptLossAfter == nil || *e.AcceptLossAfter != shared.Number {
-		return nil, permanentError{fmt.Errorf("%w. The last common block is %d. Reconcile the later ones, and "+
-			"continue with --accept-loss-after %[2]d, which moves them to the tables replaced_*",
-			replaced, shared.Number)}
+	if err := e.checkAcceptedLoss(ctx, connection, replaced, shared.Number); err != nil {
+		return nil, err
+	}
+	if _, err := connection.Exec(ctx, setReplicaIdentities); err != nil {
+		return nil, err
 	}
 	e.Logger.Warn("moving the replaced blocks", "first_block", shared.Number+1, "last_block", replaced.Lost.Number)
 	return &shared, pgx.BeginFunc(ctx, connection, func(transaction pgx.Tx) error {
@@ -150,33 +150,55 @@ func (e *exporter) rewindToCommonBlock(
 	})
 }
 
-// findCommonBlock searches backwards from maxBlock in doubling steps, so that it needs no block that is much older.
+// setReplicaIdentities lets rows be deleted from the tables without a primary key, which PostgreSQL otherwise refuses
+// if a publication has them.
+const setReplicaIdentities = `DO $$
+	DECLARE
+		target regclass;
+	BEGIN
+		FOR target IN SELECT relid FROM pg_partition_tree('zanzibar.snapshot_balances') JOIN pg_class ON oid = relid
+			WHERE relreplident = 'd'
+		LOOP
+			EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', target);
+		END LOOP;
+	END $$`
+
+// checkAcceptedLoss fails unless the options accept this loss. AcceptLossAfter alone accepts one loss after its block,
+// so that a flag which stays in a service's command line does not accept the next restore of the same backup.
+func (e *exporter) checkAcceptedLoss(
+	ctx context.Context, connection *pgx.Conn, replaced *finalchain.ReplacedError, commonBlock uint64,
+) error {
+	var wasAccepted bool
+	err := connection.QueryRow(ctx, `SELECT EXISTS (
+		SELECT FROM zanzibar.replaced_blocks GROUP BY replaced_at HAVING min(number) = $1)`, commonBlock+1).
+		Scan(&wasAccepted)
+	if err != nil {
+		return err
+	}
+	isAccepted := e.AcceptLossAfter != nil && *e.AcceptLossAfter == commonBlock
+	flags := fmt.Sprint("--accept-loss-after ", commonBlock)
+	if wasAccepted {
+		isAccepted = isAccepted && e.LostHash == replaced.Lost.Hash
+		flags += fmt.Sprint(" --lost-hash ", replaced.Lost.Hash)
+	}
+	if isAccepted {
+		return nil
+	}
+	return permanentError{fmt.Errorf("%w. The last common block is %d. Reconcile the later ones, and "+
+		"continue with %s, which moves them to the tables replaced_*", replaced, commonBlock, flags)}
+}
+
 func (e *exporter) findCommonBlock(
 	ctx context.Context, connection *pgx.Conn, maxBlock uint64,
-) (shared finalchain.Position, err error) {
-	// isShared is true after an error, which ends the search. Its last true result is for the newest common block.
-	isShared := func(distance int) bool {
-		if err != nil {
-			return true
-		}
-		stored := finalchain.Position{Number: maxBlock - min(maxBlock, uint64(distance))}
-		err = connection.QueryRow(ctx, "SELECT hash, generation FROM zanzibar.blocks WHERE number = $1", stored.Number).
-			Scan(&stored.Hash, &stored.Generation)
-		if err != nil {
-			return true
-		}
-		hasBlock, sourceError := e.Source.HasBlock(ctx, stored.Number, stored.Hash)
-		if sourceError != nil {
-			err = permanentError{sourceError}
-		} else if hasBlock {
-			shared = stored
-		}
-		return hasBlock || err != nil
+) (finalchain.Position, error) {
+	var queryError error
+	shared, err := e.Source.FindCommonBlock(ctx, 0, maxBlock, func(position finalchain.Position) (isStored bool, _ error) {
+		queryError = connection.QueryRow(ctx, "SELECT hash = $2 FROM zanzibar.blocks WHERE number = $1",
+			position.Number, position.Hash[:]).Scan(&isStored)
+		return isStored, queryError
+	})
+	if err != nil && queryError == nil {
+		err = permanentError{err}
 	}
-	distance := 0
-	for !isShared(distance) {
-		distance = 2*distance + 1
-	}
-	sort.Search(distance, isShared)
 	return shared, err
 }

@@ -1,17 +1,20 @@
 // Package webhook delivers final payments to HTTP endpoints, as Standard Webhooks.
 //
 // The chain is the queue. Each endpoint has its own goroutine and position, which passes a block once all of its
-// messages are acknowledged. So a dead endpoint takes no storage and delays no other, and a crash only repeats
-// messages.
+// messages are acknowledged or deferred. So an unreachable endpoint takes no storage and delays no other, and a crash
+// only repeats messages.
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
@@ -27,10 +30,12 @@ const SourceCacheBytes = 256 << 20
 // Options configure Run.
 type Options struct {
 	Endpoints []*Endpoint
-	// StateDirectory has one file for each endpoint.
+	// StateDirectory has the position, the hashLog and the deferredQueue of each endpoint.
 	StateDirectory string
 	Source         *finalchain.Source
 	Logger         *slog.Logger
+	// retryUnit replaces minRetryDelay in tests.
+	retryUnit time.Duration
 }
 
 // Run delivers until ctx ends. An endpoint that cannot continue without a gap stops alone, and Run returns the errors
@@ -66,11 +71,12 @@ func runFollowers(ctx context.Context, followers []*follower) error {
 	for index, next := range followers {
 		group.Go(func() error {
 			defer next.client.CloseIdleConnections()
-			err := fmt.Errorf("endpoint %s: %w", next.endpoint.name, next.followChain(ctx))
+			err := fmt.Errorf("endpoint %s: %w", next.endpoint.name, next.deliverUntilDone(ctx))
 			switch {
 			case ctx.Err() != nil:
 				return nil
-			case !errors.Is(err, finalchain.ErrPruned) && !errors.As(err, new(*finalchain.ReplacedError)):
+			case !errors.Is(err, finalchain.ErrPruned) && !errors.Is(err, errGone) &&
+				!errors.As(err, new(*finalchain.ReplacedError)):
 				return err
 			}
 			next.logger.Error("the endpoint has stopped", "reason", err)
@@ -86,6 +92,8 @@ type follower struct {
 	source    *finalchain.Source
 	statePath string
 	state     *endpointState
+	hashes    hashLog
+	deferred  *deferredQueue
 }
 
 func newFollower(endpoint *Endpoint, options Options) (*follower, error) {
@@ -97,10 +105,22 @@ func newFollower(endpoint *Endpoint, options Options) (*follower, error) {
 	if err := options.Source.LearnConfigChanges(state.ConfigChanges); err != nil {
 		return nil, fmt.Errorf("%s: %w", statePath, err)
 	}
+	pathPrefix := filepath.Join(options.StateDirectory, endpoint.name)
+	sender := newSender(endpoint, options.Logger.With("endpoint", endpoint.name), cmp.Or(options.retryUnit, minRetryDelay))
+	deferred, err := openDeferredQueue(pathPrefix+".deferred", sender)
 	return &follower{
-		sender: newSender(endpoint, options.Logger.With("endpoint", endpoint.name)),
-		source: options.Source, statePath: statePath, state: state,
-	}, nil
+		sender: sender, source: options.Source, statePath: statePath, state: state,
+		hashes: hashLog(pathPrefix + ".hashes"), deferred: deferred,
+	}, err
+}
+
+// deliverUntilDone returns only with an error. The readers of a Source share one context, so a failed retry stops the
+// follower through another one, which takes effect at its next message or block.
+func (f *follower) deliverUntilDone(ctx context.Context) error {
+	group, deliveryContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.deferred.retryUntilDone(deliveryContext) })
+	group.Go(func() error { return f.followChain(ctx, deliveryContext) })
+	return group.Wait()
 }
 
 func (f *follower) saveState(ctx context.Context) error {
@@ -109,7 +129,7 @@ func (f *follower) saveState(ctx context.Context) error {
 }
 
 // followChain returns only with an error.
-func (f *follower) followChain(ctx context.Context) error {
+func (f *follower) followChain(ctx, deliveryContext context.Context) error {
 	if len(f.state.Delivered) == 0 {
 		if err := f.storeFirstPosition(ctx); err != nil {
 			return err
@@ -117,11 +137,14 @@ func (f *follower) followChain(ctx context.Context) error {
 	}
 	f.logger.Info("delivering", "after_block", f.state.getPosition().Number)
 	for {
-		err := f.deliverNextBlocks(ctx)
+		blocks, err := f.readNextMessages(ctx)
+		if err == nil {
+			err = f.deliverBlocks(deliveryContext, blocks)
+		}
 		if replaced, isReplaced := errors.AsType[*finalchain.ReplacedError](err); isReplaced {
 			err = f.rewindToCommonBlock(ctx, replaced)
 		}
-		if err != nil {
+		if err := cmp.Or(err, context.Cause(deliveryContext)); err != nil {
 			return err
 		}
 	}
@@ -137,6 +160,10 @@ func (f *follower) storeFirstPosition(ctx context.Context) (err error) {
 	}
 	position, err := f.source.FindPositionBefore(ctx, max(1, firstBlock))
 	if err != nil {
+		return err
+	}
+	// The messages of an earlier state file may be of a replaced chain, and the blocks from position on come again.
+	if err := f.deferred.removeBlocksAfter(position.Number); err != nil {
 		return err
 	}
 	f.state.addPosition(position)
@@ -160,17 +187,23 @@ func (f *follower) readNextMessages(ctx context.Context) ([]blockMessages, error
 	for blockIndex, block := range blocks {
 		next, seal := &selected[blockIndex], block.SealEntry()
 		next.position = finalchain.GetPosition(seal)
+		hasVersion1IDs := f.state.FormatVersion == 1 && f.state.InProgress.Number == seal.Block
 		for index, payment := range block.Payments() {
 			if executed := payment.GetEffects(&buffer); f.endpoint.selectsPayment(executed) {
-				next.messages = append(next.messages, f.endpoint.buildPaymentMessage(seal, index, payment, executed))
+				built := f.endpoint.buildPaymentMessage(seal, index, payment, executed, hasVersion1IDs)
+				next.messages = append(next.messages, built)
 			}
 		}
 	}
 	return selected, nil
 }
 
-func (f *follower) deliverNextBlocks(ctx context.Context) error {
-	blocks, err := f.readNextMessages(ctx)
+func (f *follower) deliverBlocks(ctx context.Context, blocks []blockMessages) error {
+	positions := make([]finalchain.Position, len(blocks))
+	for index, block := range blocks {
+		positions[index] = block.position
+	}
+	err := diskio.RetryWhileFull(ctx, f.logger, func() error { return f.hashes.writePositions(positions) })
 	if err != nil {
 		return err
 	}
@@ -195,43 +228,86 @@ func (f *follower) deliverBlock(ctx context.Context, block blockMessages) error 
 			return err
 		}
 	}
-	var requests errgroup.Group
+	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(f.endpoint.concurrency)
 	for _, next := range block.messages {
 		if ctx.Err() != nil {
-			return errors.Join(context.Cause(ctx), requests.Wait())
+			return cmp.Or(requests.Wait(), context.Cause(ctx))
 		}
-		requests.Go(func() error { return f.deliverMessage(ctx, next) })
+		requests.Go(func() error { return f.deliverOrDefer(ctx, next) })
 	}
 	return requests.Wait()
 }
 
-// rewindToCommonBlock tells the endpoint of a replaced chain, and returns to the newest stored position on the new one.
+func (f *follower) deliverOrDefer(ctx context.Context, next message) error {
+	if err := f.deferred.flushWaiting(ctx); err != nil {
+		return err
+	}
+	maxFailures := maxMessageFailures
+	if f.deferred.hasRecentAddition() {
+		maxFailures = 1
+	}
+	refusal, err := f.deliverMessage(ctx, next, maxFailures)
+	switch {
+	case err != nil:
+		return err
+	case refusal != nil:
+		return f.deferred.addMessage(ctx, next, refusal)
+	}
+	f.deferred.markPassed(next)
+	return nil
+}
+
+// rewindToCommonBlock tells the endpoint of a replaced chain, and returns to the newest known block on the new one.
 func (f *follower) rewindToCommonBlock(ctx context.Context, replaced *finalchain.ReplacedError) error {
 	lastBlock := replaced.Lost.Number
 	if f.state.InProgress != nil {
 		lastBlock = f.state.InProgress.Number
 	}
-	for index, position := range slices.Backward(f.state.Delivered) {
-		if position.Number > replaced.MaxCommonBlock {
+	shared, err := f.findCommonBlock(ctx, min(replaced.MaxCommonBlock, f.state.getPosition().Number))
+	if errors.Is(err, finalchain.ErrNoCommonBlock) {
+		return fmt.Errorf("%w, and all others that the endpoint got. Reconcile them, delete %s, and set from_block",
+			replaced, f.statePath)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; find a common block: %w", replaced, err)
+	}
+	f.logger.Warn("the chain was replaced", "common_block", shared.Number, "last_delivered_block", lastBlock)
+	if err := f.deferred.removeBlocksAfter(shared.Number); err != nil {
+		return err
+	}
+	// No payment of the new chain may pass the notice, so it is never deferred.
+	notice := f.endpoint.buildReplacementMessage(shared, lastBlock, replaced.Lost.Hash)
+	if _, err := f.deliverMessage(ctx, notice, math.MaxInt); err != nil {
+		return err
+	}
+	f.state.Delivered = append(slices.DeleteFunc(f.state.Delivered, func(position finalchain.Position) bool {
+		return position.Number >= shared.Number
+	}), shared)
+	f.state.clearProgress()
+	return f.saveState(ctx)
+}
+
+// findCommonBlock uses the positions in the state if the hashLog does not reach back to the common block.
+func (f *follower) findCommonBlock(ctx context.Context, maxBlock uint64) (finalchain.Position, error) {
+	isStored := func(position finalchain.Position) (bool, error) {
+		if slices.ContainsFunc(f.state.Delivered, func(other finalchain.Position) bool { return other.Hash == position.Hash }) {
+			return true, nil
+		}
+		return f.hashes.hasPosition(position)
+	}
+	shared, err := f.source.FindCommonBlock(ctx, f.state.Delivered[0].Number, maxBlock, isStored)
+	if !errors.Is(err, finalchain.ErrNoCommonBlock) && !errors.Is(err, finalchain.ErrPruned) {
+		return shared, err
+	}
+	for _, position := range slices.Backward(f.state.Delivered) {
+		if position.Number > maxBlock {
 			continue
 		}
 		isShared, err := f.source.HasBlock(ctx, position.Number, position.Hash)
-		if err != nil {
-			return fmt.Errorf("%w; find a common block: %w", replaced, err)
+		if isShared || err != nil {
+			return position, err
 		}
-		if !isShared {
-			continue
-		}
-		f.logger.Warn("the chain was replaced", "common_block", position.Number, "last_delivered_block", lastBlock)
-		notice := f.endpoint.buildReplacementMessage(position, lastBlock, replaced.Lost.Hash)
-		if err := f.deliverMessage(ctx, notice); err != nil {
-			return err
-		}
-		f.state.Delivered = f.state.Delivered[:index+1]
-		f.state.InProgress = nil
-		return f.saveState(ctx)
 	}
-	return fmt.Errorf("%w, and all others that the endpoint got. Reconcile them, delete %s, and set from_block",
-		replaced, f.statePath)
+	return finalchain.Position{}, finalchain.ErrNoCommonBlock
 }

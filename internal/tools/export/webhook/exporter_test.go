@@ -50,9 +50,11 @@ type request struct {
 // receiver checks each request against both secrets, and records it.
 type receiver struct {
 	// status is that of the responses. With 0, a request gets none.
-	status   atomic.Int64
-	mutex    sync.Mutex
-	requests []request
+	status atomic.Int64
+	// selectStatus, if it is set, replaces status.
+	selectStatus       func(body []byte, header http.Header) int64
+	mutex              sync.Mutex
+	requests, accepted []request
 }
 
 func (r *receiver) listRequests() []request {
@@ -68,6 +70,7 @@ type fixture struct {
 	node          *fakenode.Node
 	directory     string
 	configuration string
+	retryUnit     time.Duration
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -101,7 +104,13 @@ func (f *fixture) addEndpoint(name string, status int64, settings string) *recei
 		}
 		status := r.status.Load()
 		r.mutex.Lock()
+		if r.selectStatus != nil {
+			status = r.selectStatus(body, writer.Header())
+		}
 		r.requests = append(r.requests, request{posted.Header.Get("webhook-id"), gjson.ParseBytes(body)})
+		if status == http.StatusOK {
+			r.accepted = append(r.accepted, r.requests[len(r.requests)-1])
+		}
 		r.mutex.Unlock()
 		if status == 0 {
 			<-posted.Context().Done()
@@ -131,6 +140,7 @@ func (f *fixture) newOptions() Options {
 	return Options{
 		Endpoints: endpoints, StateDirectory: filepath.Join(f.directory, "state"),
 		Source: fakenode.OpenSource(f, SourceCacheBytes, f.node), Logger: fakenode.NewLogger(f),
+		retryUnit: f.retryUnit,
 	}
 }
 
@@ -212,7 +222,7 @@ func TestDeadEndpointsDelayNoOtherAndMissNothing(t *testing.T) {
 	f.addBlocks(3, 1)
 	healthy := f.addEndpoint("healthy", http.StatusOK, allFromStart)
 	failing := map[string]*receiver{}
-	for name, status := range map[string]int64{"silent": 0, "error": 500, "gone": 410, "redirect": 302} {
+	for name, status := range map[string]int64{"silent": 0, "error": 503, "missing": 404, "redirect": 302} {
 		failing[name] = f.addEndpoint(name, status, allFromStart)
 	}
 	stop := f.startExporter()
@@ -221,7 +231,7 @@ func TestDeadEndpointsDelayNoOtherAndMissNothing(t *testing.T) {
 	f.addBlocks(2, 1)
 	f.waitUntilDelivered("healthy")
 	require.Len(t, failing["silent"].listRequests(), 1, "its first request has timed out before the others' delivery")
-	for _, name := range []string{"error", "gone", "redirect"} {
+	for _, name := range []string{"error", "missing", "redirect"} {
 		retries := f.waitForRequests(failing[name], 3)
 		require.Equal(t, []request{retries[0], retries[0]}, retries[1:3], name)
 	}

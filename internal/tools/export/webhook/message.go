@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"slices"
@@ -11,8 +12,18 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/tools/export/finalchain"
+)
+
+const (
+	paymentType = "payment.final"
+	// maxKeptMemoBytes bounds the memos in a message that its receiver has refused as too large.
+	maxKeptMemoBytes = 64
+	// transferDigestBytes is the length of the part of an ID that names the transfers.
+	transferDigestBytes = 16
 )
 
 type message struct {
@@ -48,9 +59,10 @@ func (e *Endpoint) selectsPayment(executed *effects.Effects) bool {
 }
 
 // buildPaymentMessage names the message by the payment's intent, and not by its position. A payment that executes
-// again after a recovery, even with another sponsor and hash, is then a repeat to the receiver.
+// again after a recovery, even with another sponsor and hash, is then a repeat to the receiver. If it may then have
+// other transfers, the ID names those too, unless hasVersion1ID is set.
 func (e *Endpoint) buildPaymentMessage(
-	seal *chain.Entry, index uint32, payment *chain.Payment, executed *effects.Effects,
+	seal *chain.Entry, index uint32, payment *chain.Payment, executed *effects.Effects, hasVersion1ID bool,
 ) message {
 	data := paymentData{
 		Hash: payment.Hash, BlockNumber: hexutil.Uint64(seal.Block), BlockHash: seal.Seal().BlockHash,
@@ -62,10 +74,53 @@ func (e *Endpoint) buildPaymentMessage(
 		fee := finalchain.ComputeFee(header, executed.GasUsed)
 		data.Fee = fee.Hex()
 	}
-	return message{
-		id: e.formatID("pay_", cmp.Or(executed.IntentID, payment.Hash)), Type: "payment.final",
-		Timestamp: time.Unix(int64(header.Time), 0).UTC(), Data: data,
+	id := e.formatID("pay_", cmp.Or(executed.IntentID, payment.Hash))
+	if !hasVersion1ID && dependsOnState(payment, executed) {
+		id += "_" + e.computeTransferDigest(executed)
 	}
+	return message{id: id, Type: paymentType, Timestamp: time.Unix(int64(header.Time), 0).UTC(), Data: data}
+}
+
+// dependsOnState reports whether the signed bytes may not determine the transfers, as for a capture, a release, an
+// expiry or moveFrozenFunds.
+func dependsOnState(payment *chain.Payment, executed *effects.Effects) bool {
+	isStateful := func(to common.Address) bool { return to == contract.HoldsAddress || to == contract.AuthorityAddress }
+	if payment.Envelope == nil {
+		return isStateful(payment.To) || executed.Sender == contract.HoldsAddress
+	}
+	return slices.ContainsFunc(payment.Envelope.Calls, func(call envelope.Call) bool { return isStateful(call.To) })
+}
+
+// computeTransferDigest covers the transfers that the endpoint sees, without their memos, which the sender has signed.
+func (e *Endpoint) computeTransferDigest(executed *effects.Effects) string {
+	var fields []any
+	for _, transfer := range executed.Transfers {
+		if e.isOwnAddress(executed.Sender) || e.isOwnAddress(transfer.From) || e.isOwnAddress(transfer.To) {
+			fields = append(fields, transfer.From, transfer.To, transfer.Asset, transfer.Value.Bytes())
+		}
+	}
+	digest := sha256.Sum256(chain.MustEncodeRLP(fields))
+	return hex.EncodeToString(digest[:transferDigestBytes])
+}
+
+// omitLongMemos returns the message of a payment with memoOmitted in place of each memo above maxKeptMemoBytes.
+func omitLongMemos(original message) (reduced message, isReduced bool) {
+	data, isPayment := original.Data.(paymentData)
+	var transfers []map[string]any
+	if !isPayment || json.Unmarshal(data.Transfers, &transfers) != nil {
+		return original, false
+	}
+	for _, transfer := range transfers {
+		memo, _ := transfer["memo"].(string)
+		if len(memo) > len("0x")+hex.EncodedLen(maxKeptMemoBytes) {
+			transfer["memo"] = "0x"
+			transfer["memoOmitted"] = true
+			isReduced = true
+		}
+	}
+	data.Transfers, _ = json.Marshal(transfers) // Decoded JSON always encodes.
+	original.Data = data
+	return original, isReduced
 }
 
 // buildReplacementMessage says that the blocks after shared, up to lastBlock, may have been replaced. lostHash is the

@@ -17,7 +17,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/export/finalchain"
 )
 
-const stateFormatVersion = 1
+// stateFormatVersion 2 has deferred messages beside the file, and IDs that name the transfers. A file keeps version 1
+// until its block in progress is delivered, so that the repeats of that block keep their IDs.
+const stateFormatVersion = 2
 
 // endpointState is the file of one endpoint.
 type endpointState struct {
@@ -45,15 +47,24 @@ func readState(path string, genesisHash common.Hash) (*endpointState, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
-	case state.FormatVersion != stateFormatVersion:
-		return nil, fmt.Errorf("%s has format version %d, expected %d", path, state.FormatVersion, stateFormatVersion)
+	case state.FormatVersion < 1 || state.FormatVersion > stateFormatVersion:
+		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d", path, state.FormatVersion, stateFormatVersion)
 	case state.GenesisHash != genesisHash:
 		return nil, fmt.Errorf("%s is of another chain: its genesis hash is %s, expected %s",
 			path, state.GenesisHash, genesisHash)
 	case len(state.Delivered) == 0:
 		return nil, fmt.Errorf("%s has no delivered block", path)
 	}
+	if state.InProgress == nil {
+		state.FormatVersion = stateFormatVersion
+	}
 	return state, nil
+}
+
+// clearProgress follows the last message of the block in progress.
+func (s *endpointState) clearProgress() {
+	s.InProgress = nil
+	s.FormatVersion = stateFormatVersion
 }
 
 func (s *endpointState) writeFile(path string) error {
@@ -72,6 +83,6 @@ func (s *endpointState) addPosition(position finalchain.Position) {
 		}
 	}
 	if s.InProgress != nil && s.InProgress.Number <= position.Number {
-		s.InProgress = nil
+		s.clearProgress()
 	}
 }

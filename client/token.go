@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 )
 
 const (
@@ -42,13 +43,13 @@ func StaticToken(token string) TokenSource {
 // the token in TokenVariable, or nil if that is empty too.
 func FindTokenSource(path string) (TokenSource, error) {
 	if path == "" {
-		if token := strings.TrimSpace(os.Getenv(TokenVariable)); token != "" {
+		if token := strings.TrimSpace(strings.TrimPrefix(os.Getenv(TokenVariable), "\ufeff")); token != "" {
 			return StaticToken(token), nil
 		}
 		return nil, nil
 	}
 	source := func(context.Context) (string, error) {
-		contents, err := os.ReadFile(path)
+		contents, err := textfile.Read(path)
 		token := strings.TrimSpace(string(contents))
 		if err == nil && len(strings.Fields(token)) != 1 {
 			err = fmt.Errorf("%s does not hold one token", path)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"math"
-	"os"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/scenario"
@@ -134,7 +134,7 @@ func (f *benchFlags) buildOptions(stderr io.Writer) (bench.Options, error) {
 		}
 	}
 	if f.fundingKeyPath != "" {
-		contents, err := os.ReadFile(f.fundingKeyPath)
+		contents, err := textfile.Read(f.fundingKeyPath)
 		if err != nil {
 			return options, err
 		}

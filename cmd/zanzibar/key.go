@@ -107,7 +107,7 @@ func readAccountKey(path string) (client.Signer, error) {
 	if bytes.Contains(contents, []byte("-----BEGIN")) {
 		return keyfile.ReadSigner(path)
 	}
-	key, err := crypto.HexToECDSA(strings.TrimPrefix(strings.TrimSpace(string(contents)), "0x"))
+	key, err := crypto.HexToECDSA(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(string(contents))), "0x"))
 	if err != nil {
 		return nil, fmt.Errorf("key file %s does not hold a private key of 64 hex digits", path)
 	}

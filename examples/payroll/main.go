@@ -64,7 +64,7 @@ func parseKey(keyHex string) (*ecdsa.PrivateKey, error) {
 	if keyHex == "" {
 		return crypto.ToECDSA(crypto.Keccak256([]byte("zanzibar devnet wallet 0")))
 	}
-	return crypto.HexToECDSA(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(keyHex)), "0x"))
+	return crypto.HexToECDSA(strings.TrimPrefix(strings.ToLower(strings.Trim(keyHex, " \t\r\n\ufeff")), "0x"))
 }
 
 func runPayroll(ctx context.Context) error {

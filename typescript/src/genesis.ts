@@ -114,7 +114,8 @@ function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
  * gateway, because it decides which proofs are valid.
  */
 export function parseGenesis(contents: string | object): Genesis {
-  const file = decodeGenesis(typeof contents === "string" ? JSON.parse(contents) : contents, "genesis");
+  // trim also removes a byte order mark.
+  const file = decodeGenesis(typeof contents === "string" ? JSON.parse(contents.trim()) : contents, "genesis");
   if ((file.formatVersion === 1) !== (file.protocolVersion === undefined)) {
     failDecoding(file.protocolVersion, "genesis.protocolVersion", "a value in formatVersion 2, and none in formatVersion 1");
   }

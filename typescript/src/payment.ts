@@ -53,7 +53,7 @@ export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransac
 
 function readClaimedHash(proof: unknown): Hash {
   try {
-    return decodeClaim(typeof proof === "string" ? JSON.parse(proof) : proof, "proof").transactionHash;
+    return decodeClaim(typeof proof === "string" ? JSON.parse(proof.trim()) : proof, "proof").transactionHash;
   } catch (cause) {
     throw new InvalidProofError(`invalid proof: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
   }

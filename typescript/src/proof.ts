@@ -149,7 +149,7 @@ function learnProofChanges(genesis: Genesis, { configChanges }: Preconfirmation 
 export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash): ProvenPosition {
   const hash = decodeHash(expectedHash, "expectedHash");
   try {
-    const value: unknown = typeof proof === "string" ? JSON.parse(proof) : proof;
+    const value: unknown = typeof proof === "string" ? JSON.parse(proof.trim()) : proof;
     const decoded = isRecord(value) && "type" in value ? decodeFinality(value, "proof") : decodePreconfirmation(value, "proof");
     if (decoded.transactionHash !== hash) throw new Error(`it is for payment ${decoded.transactionHash}, expected ${hash}`);
     checkVersion(genesis, decoded);

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +17,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/zamora-pay/zanzibar/internal/base/bytecache"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 )
 
 const (
@@ -78,7 +78,7 @@ func (v *Verifier) WatchKeys(ctx context.Context, logger *slog.Logger) {
 
 // reloadKeys keeps the identity of each key that stays, because grants refer to it. Only one goroutine calls it.
 func (v *Verifier) reloadKeys() (hasChanged bool, _ error) {
-	contents, err := os.ReadFile(v.keysPath)
+	contents, err := textfile.Read(v.keysPath)
 	if err != nil {
 		return false, err
 	}

@@ -13,6 +13,7 @@ import (
 	"os"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 )
 
 const pemType = "PRIVATE KEY"
@@ -27,12 +28,12 @@ func Read(path string) ([]byte, error) {
 	if permission := info.Mode().Perm(); permission&0o037 != 0 {
 		return nil, fmt.Errorf("key file %s has mode %04o, expected access by its owner only (chmod 600), or also reading by its group (chmod 640)", path, permission)
 	}
-	return os.ReadFile(path)
+	return textfile.Read(path)
 }
 
 // ReadCertificate reads a PEM certificate chain and its key. It does not check the validity period.
 func ReadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) {
-	certificatePEM, err := os.ReadFile(certificatePath)
+	certificatePEM, err := textfile.Read(certificatePath)
 	if err != nil {
 		return nil, err
 	}

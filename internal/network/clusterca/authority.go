@@ -17,6 +17,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -139,7 +140,7 @@ func (a *Authority) RevokeName(node wire.NodeID) error {
 
 // IsNameRevoked reports whether the authority's own CA file is readable and has the result of RevokeName.
 func (a *Authority) IsNameRevoked(node wire.NodeID) bool {
-	contents, _ := os.ReadFile(filepath.Join(a.directory, authorityCertificateName))
+	contents, _ := textfile.Read(filepath.Join(a.directory, authorityCertificateName))
 	return bytes.Contains(contents, encodeRevokedName(node))
 }
 
@@ -162,7 +163,7 @@ func (a *Authority) WriteAuthorityFile(directory string) error {
 }
 
 func (a *Authority) copyAuthorityFile(directory string, suffix []byte) error {
-	contents, err := os.ReadFile(filepath.Join(a.directory, authorityCertificateName))
+	contents, err := textfile.Read(filepath.Join(a.directory, authorityCertificateName))
 	if err != nil {
 		return err
 	}
@@ -201,7 +202,7 @@ func writePublicFile(path string, contents []byte) error {
 }
 
 func readCertificate(path string) (*x509.Certificate, error) {
-	contents, err := os.ReadFile(path)
+	contents, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

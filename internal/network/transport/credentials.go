@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -81,8 +81,8 @@ func (c *Credentials) Node() wire.NodeID { return c.node }
 // reload returns the newest valid key material. If the files are invalid, as they are in the middle
 // of a renewal, it returns the previous material together with the error.
 func (c *Credentials) reload() (*keyMaterial, error) {
-	authorityPEM, authorityError := os.ReadFile(c.files.Authority)
-	certificatePEM, certificateError := os.ReadFile(c.files.Certificate)
+	authorityPEM, authorityError := textfile.Read(c.files.Authority)
+	certificatePEM, certificateError := textfile.Read(c.files.Certificate)
 	keyPEM, keyError := keyfile.Read(c.files.Key)
 	digest := sha256.Sum256(slices.Concat(authorityPEM, certificatePEM, keyPEM))
 

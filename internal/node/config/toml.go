@@ -10,20 +10,14 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-)
 
-// ConvertToUTF8 returns the text of a file without the byte order mark, UTF-8 or UTF-16, that an editor may have saved.
-func ConvertToUTF8(contents []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
-	return text, err
-}
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
+)
 
 // DecodeTOML decodes contents into target, all of whose keys are in lower case. It refuses any other key,
 // and its errors name the line and the field.
 func DecodeTOML(contents []byte, target any) error {
-	contents, err := ConvertToUTF8(contents)
+	contents, err := textfile.ConvertToUTF8(contents)
 	if err != nil {
 		return err
 	}

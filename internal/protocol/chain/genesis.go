@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
@@ -98,6 +99,10 @@ func (g *Genesis) SetProtocolVersion(version ProtocolVersion) {
 
 // ParseGenesis decodes and validates the contents of a genesis file.
 func ParseGenesis(contents []byte) (*Genesis, error) {
+	contents, err := textfile.ConvertToUTF8(contents)
+	if err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
 	decoder := json.NewDecoder(bytes.NewReader(contents))
 	decoder.DisallowUnknownFields()
 	genesis := new(Genesis)

@@ -7,10 +7,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -19,7 +19,7 @@ const PublishedName = "changes.json"
 
 // Read returns the unverified changes in the file at path.
 func Read(path string) ([]chain.ConfigChange, error) {
-	contents, err := os.ReadFile(path)
+	contents, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
@@ -83,7 +83,7 @@ func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 // readConfiguration returns an empty configuration if the bundle is absent. The topology alone then gives the URL.
 func readConfiguration(path string) (*config.File, error) {
 	file := new(config.File)
-	contents, err := os.ReadFile(path)
+	contents, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file, nil
 	}

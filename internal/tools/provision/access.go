@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 )
 
@@ -86,7 +87,7 @@ func (c *Cluster) copyTokenKeys(bundle string) error {
 	if _, err := access.NewVerifier(path, c.Genesis.ComputeHash()); err != nil {
 		return err
 	}
-	keys, err := os.ReadFile(path)
+	keys, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
@@ -154,7 +155,7 @@ func cutAccessFields(path string) (remainder []byte, fields accessFields, _ erro
 	if err != nil {
 		return nil, fields, err
 	}
-	contents, err = config.ConvertToUTF8(contents)
+	contents, err = textfile.ConvertToUTF8(contents)
 	if err != nil {
 		return nil, fields, err
 	}

@@ -23,7 +23,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
-	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
@@ -257,7 +257,7 @@ func (d *Deployment) editConfigurations(edit func(node wire.NodeID, text string)
 		} else if err != nil {
 			return err
 		}
-		contents, err = config.ConvertToUTF8(contents)
+		contents, err = textfile.ConvertToUTF8(contents)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -171,8 +172,13 @@ func TestReplacedChainIsFollowedIfOnlyTheBlocksAfterTheCommonOneAreRetained(t *t
 }
 
 func TestCaptureWithOtherTransfersHasAnotherID(t *testing.T) {
-	seal := chainfixture.NewNetwork(1).NewBranch().Seal()
-	capture := &chain.Payment{Hash: common.Hash{1}, To: contract.HoldsAddress}
+	network := chainfixture.NewNetwork(1)
+	seal := network.NewBranch().Seal()
+	raw, err := types.NewTx(&types.DynamicFeeTx{To: &contract.HoldsAddress, V: common.Big0, R: common.Big1, S: common.Big1}).
+		MarshalBinary()
+	require.NoError(t, err)
+	require.NoError(t, new(chain.Payment).Decode(raw))
+	capture := &chain.Payment{Raw: raw, Hash: common.Hash{1}, Effects: new(effects.Effects)}
 	buildID := func(heldAmount uint64, hasVersion1ID bool) string {
 		executed := &effects.Effects{Transfers: []effects.Transfer{
 			{From: contract.HoldsAddress, To: common.Address{2}, Value: *uint256.NewInt(heldAmount)},

@@ -75,7 +75,7 @@ func (e *Endpoint) buildPaymentMessage(
 		data.Fee = fee.Hex()
 	}
 	id := e.formatID("pay_", cmp.Or(executed.IntentID, payment.Hash))
-	if !hasVersion1ID && dependsOnState(payment, executed) {
+	if !hasVersion1ID && dependsOnState(payment) {
 		id += "_" + e.computeTransferDigest(executed)
 	}
 	return message{id: id, Type: paymentType, Timestamp: time.Unix(int64(header.Time), 0).UTC(), Data: data}
@@ -83,12 +83,20 @@ func (e *Endpoint) buildPaymentMessage(
 
 // dependsOnState reports whether the signed bytes may not determine the transfers, as for a capture, a release, an
 // expiry or moveFrozenFunds.
-func dependsOnState(payment *chain.Payment, executed *effects.Effects) bool {
-	isStateful := func(to common.Address) bool { return to == contract.HoldsAddress || to == contract.AuthorityAddress }
-	if payment.Envelope == nil {
-		return isStateful(payment.To) || executed.Sender == contract.HoldsAddress
+func dependsOnState(payment *chain.Payment) bool {
+	if payment.Effects == nil {
+		return false
 	}
-	return slices.ContainsFunc(payment.Envelope.Calls, func(call envelope.Call) bool { return isStateful(call.To) })
+	// A payment of a batch has no receiver or calls. One that does not decode is the chain's own.
+	var signed chain.Payment
+	if signed.Decode(payment.Raw) != nil {
+		return true
+	}
+	isStateful := func(to common.Address) bool { return to == contract.HoldsAddress || to == contract.AuthorityAddress }
+	if signed.Envelope == nil {
+		return isStateful(signed.To)
+	}
+	return slices.ContainsFunc(signed.Envelope.Calls, func(call envelope.Call) bool { return isStateful(call.To) })
 }
 
 // computeTransferDigest covers the transfers that the endpoint sees, without their memos, which the sender has signed.

@@ -99,13 +99,13 @@ func TestMessagesThatAnOutageHasDeferredKeepTheirOrder(t *testing.T) {
 	f := newFixture(t)
 	f.retryUnit = time.Millisecond
 	f.addBlocks(3, 1)
-	r := f.addEndpoint("shop", http.StatusInternalServerError, allFromStart)
+	f.addEndpoint("shop", http.StatusInternalServerError, allFromStart)
 	stop := f.startExporter()
 	f.waitUntilDelivered("shop")
 	require.NoError(t, stop())
 	// An attempt that the exporter has abandoned may still be in the receiver, so the new one is another.
 	f.configuration = ""
-	r = f.addEndpoint("shop", http.StatusOK, allFromStart)
+	r := f.addEndpoint("shop", http.StatusOK, allFromStart)
 	f.addBlocks(2, 1)
 	f.startExporter()
 	require.Equal(t, []string{"0x1", "0x2", "0x3", "0x4", "0x5"}, listBlockNumbers(f.waitForAccepted(r, 5)))

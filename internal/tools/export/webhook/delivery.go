@@ -27,7 +27,8 @@ const (
 	requestTimeout = 15 * time.Second
 	minRetryDelay  = 250 * time.Millisecond
 	maxRetryDelay  = time.Minute
-	maxRetryUnits  = maxRetryDelay / minRetryDelay
+	// maxRetryUnits is maxRetryDelay in units of minRetryDelay.
+	maxRetryUnits = 240
 	// maxRetryAfter bounds the pause that a response can ask for.
 	maxRetryAfter = time.Hour
 	// A message is deferred after this many failures that it may have caused, which take about 12 s. A status of 4xx is

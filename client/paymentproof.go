@@ -34,6 +34,8 @@ var (
 	ErrNoProof = errors.New("the payment is neither preconfirmed nor final")
 	// ErrInvalidProof matches every error of Verifier.VerifyPaymentProof.
 	ErrInvalidProof = proof.ErrInvalid
+
+	errMissingTransaction = errors.New("the gateway did not send the transaction with hash")
 )
 
 // VerifyPaymentProof returns nil if paymentProof, of either kind, proves the position of the payment with that hash.
@@ -92,7 +94,7 @@ func (c *Client) fetchProvenPayment(
 ) (*Payment, *PaymentProof, error) {
 	// The gateway that is asked for the transaction may be behind the one that sent the proof, or the payment may
 	// have been voided since. Only a new request for the proof tells which.
-	for failureCount := 0; ; {
+	for {
 		paymentProof, err := getProof(ctx, hash)
 		if err != nil {
 			return nil, nil, err
@@ -104,29 +106,55 @@ func (c *Client) fetchProvenPayment(
 			c.leaveGateway(err)
 			return nil, nil, err
 		}
-		if paymentProof.GetTransfers() != nil {
-			return describeProvenTransfers(paymentProof), paymentProof, nil
+		payment, err := c.describeProvenPayment(ctx, verifier, paymentProof)
+		if err == nil {
+			return payment, paymentProof, nil
 		}
-		missing := fmt.Errorf("the gateway did not send the transaction with hash %s", hash)
-		for range maxTransactionAttempts {
-			var raw *hexutil.Bytes
-			if err := c.Call(ctx, &raw, "eth_getRawTransactionByHash", hash); err != nil {
-				return nil, nil, err
-			}
-			if raw != nil && crypto.Keccak256Hash(*raw) != hash {
-				c.leaveGateway(missing)
-				return nil, nil, missing
-			}
-			if raw != nil {
-				payment, err := decodeProvenPayment(verifier, paymentProof, *raw)
-				return payment, paymentProof, err
-			}
-			if err := c.waitAfterMissingAnswer(ctx, failureCount, missing); err != nil {
-				return nil, nil, err
-			}
-			failureCount++
+		if !errors.Is(err, errMissingTransaction) || ctx.Err() != nil {
+			return nil, nil, err
 		}
 	}
+}
+
+// describeProvenPayment takes a verified proof, and fetches the transaction if the proof does not suffice.
+func (c *Client) describeProvenPayment(
+	ctx context.Context, verifier *Verifier, paymentProof *PaymentProof,
+) (*Payment, error) {
+	if paymentProof.GetTransfers() != nil {
+		if err := c.CompleteProof(ctx, verifier, paymentProof); err != nil {
+			return nil, err
+		}
+		return describeProvenTransfers(paymentProof), nil
+	}
+	raw, err := c.fetchTransaction(ctx, paymentProof.GetClaim().TransactionHash)
+	if err != nil {
+		return nil, err
+	}
+	return decodeProvenPayment(verifier, paymentProof, raw)
+}
+
+// fetchTransaction returns the signed bytes with that hash. After maxTransactionAttempts answers of null, the error is
+// errMissingTransaction.
+func (c *Client) fetchTransaction(ctx context.Context, hash common.Hash) ([]byte, error) {
+	missing := fmt.Errorf("%w %s", errMissingTransaction, hash)
+	for failureCount := range maxTransactionAttempts {
+		var raw *hexutil.Bytes
+		if err := c.Call(ctx, &raw, "eth_getRawTransactionByHash", hash); err != nil {
+			return nil, err
+		}
+		if raw != nil && crypto.Keccak256Hash(*raw) != hash {
+			err := errors.New(missing.Error() + ": it sent another")
+			c.leaveGateway(err)
+			return nil, err
+		}
+		if raw != nil {
+			return *raw, nil
+		}
+		if err := c.waitAfterMissingAnswer(ctx, failureCount, missing); err != nil {
+			return nil, err
+		}
+	}
+	return nil, missing
 }
 
 // decodeProvenPayment takes a verified proof and the transaction that it names.

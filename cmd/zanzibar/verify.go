@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -123,8 +126,13 @@ func (f *verifyFlags) verifyProof(command *cobra.Command, argument string) (err 
 	if err := verifier.VerifyPaymentProof(paymentProof, paymentProof.GetClaim().TransactionHash); err != nil {
 		return err
 	}
+	if cluster != nil && verifier.NeedsTransaction(paymentProof) {
+		if err := cluster.CompleteProof(ctx, verifier, paymentProof); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: the memo cannot be proven: %v\n", err)
+		}
+	}
 	output, claim := command.OutOrStdout(), paymentProof.GetClaim()
-	printValidProof(output, paymentProof)
+	printValidProof(output, paymentProof, verifier.NeedsTransaction(paymentProof))
 	printAssumedKeys(output, verifier, sources)
 	if cluster == nil {
 		return nil
@@ -165,7 +173,7 @@ func (f *verifyFlags) getFinalOutcome(ctx context.Context, cluster *client.Clien
 }
 
 // printValidProof prints what a verified proof states, and who signed it.
-func printValidProof(output io.Writer, paymentProof *proof.PaymentProof) {
+func printValidProof(output io.Writer, paymentProof *proof.PaymentProof, isMemoUnproven bool) {
 	claim, predicate := paymentProof.GetClaim(), "is promised"
 	var signers []string
 	if finality := paymentProof.Finality; finality != nil {
@@ -188,10 +196,27 @@ func printValidProof(output io.Writer, paymentProof *proof.PaymentProof) {
 		claim.TransactionHash, predicate, claim.BlockNumber, claim.TransactionIndex, strings.Join(signers, ", "))
 	if transfers := paymentProof.GetTransfers(); transfers != nil {
 		for _, transfer := range transfers.Disclosed {
-			fmt.Fprintf(output, "transfer %d of %d: %s of asset %s from %s to %s, memo %q\n", transfer.Index+1,
+			fmt.Fprintf(output, "transfer %d of %d: %s of asset %s from %s to %s, %s\n", transfer.Index+1,
 				transfers.Count, (*uint256.Int)(transfer.Value).Dec(), transfer.Asset, transfer.From, transfer.To,
-				[]byte(transfer.Memo))
+				describeMemo(transfer.Memo, isMemoUnproven))
 		}
+	}
+	if isMemoUnproven {
+		fmt.Fprintf(output, "A block of protocol version 2 may record other bytes as the memo. To prove the memo, run: "+
+			"zanzibar verify %s\n", claim.TransactionHash)
+	}
+}
+
+// describeMemo omits unproven bytes that are no text, because those are usually a part of the payment's signature.
+func describeMemo(memo []byte, isUnproven bool) string {
+	text := bytes.TrimRight(memo, "\x00")
+	switch {
+	case !isUnproven:
+		return fmt.Sprintf("memo %q", memo)
+	case utf8.Valid(text) && !bytes.ContainsFunc(text, unicode.IsControl):
+		return fmt.Sprintf("unproven memo %q", memo)
+	default:
+		return "with an unproven memo"
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
-// TestChainOfEachReleaseTakesChanges activates protocol version 2, replaces so many keys that no proof can do without
+// TestChainOfEachReleaseTakesChanges activates protocol version 3, replaces so many keys that no proof can do without
 // a new one, and raises the fee and the gas limit.
 func TestChainOfEachReleaseTakesChanges(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.tar.gz")
@@ -80,7 +80,7 @@ func checkGasLimitChanges(t *testing.T, connection *client.Client, height hexuti
 
 // checkActivationNeedsEveryNode stops a broker, whose support no leader checks.
 func checkActivationNeedsEveryNode(t *testing.T, cluster *devnettest.Devnet) {
-	path := approveChange(t, cluster, "--protocol-version", "2")
+	path := approveChange(t, cluster, "--protocol-version", "3")
 	cluster.Fault("kill", "broker-4")
 	output, err := cluster.Run("change", "submit", path, "--dir", cluster.Directory)
 	require.Error(t, err)
@@ -96,11 +96,11 @@ func checkChanges(t *testing.T, fixturePath string) {
 	}
 	checkActivationNeedsEveryNode(t, cluster)
 	// The proofs carry the activation, because it precedes the key changes.
-	recordChange(t, cluster, "--protocol-version", "2")
+	recordChange(t, cluster, "--protocol-version", "3")
 	activationHeight := getLastChangeHeight(t, gateway)
 	replaceKeys(t, cluster, "producer-0", "producer-1", "broker-0", "broker-1", "broker-2")
 	waitForHeights(t, gateway, func(current heights) bool { return current.FinalHeight >= activationHeight })
-	assert.Contains(t, runInCluster("status"), "Protocol version 2 is active.")
+	assert.Contains(t, runInCluster("status"), "Protocol version 3 is active.")
 	recordChange(t, cluster, "--block-gas-limit", fmt.Sprint(newGasLimit))
 	gasLimitHeight := getLastChangeHeight(t, gateway)
 	oldFee, feeAccount := cluster.ReadGenesis().BaseFee, common.Address{0xfe}

@@ -33,9 +33,9 @@ func TestRecordFixture(t *testing.T) {
 	connection := newClient(t, cluster.ListRPCURLs("gateway")...)
 	stopStreams := recordStreams(t, connection)
 	hashes := payMerchant(t, connection, 8)
-	asset, assetHashes := createAsset(t, connection)
+	asset, assetHashes := createAsset(t, connection, allocation.DeriveDevnetAddress(holderWallet))
 	hashes = slices.Concat(hashes, assetHashes, sendPaymentTypes(t, connection, asset))
-	memoPayments := sendMemoPayments(t, cluster, connection, asset)
+	memoPayments := sendMemoPayments(t, cluster, connection, allocation.DeriveDevnetKey(holderWallet), asset)
 
 	cluster.Fault("stop", "producer-1,producer-2")
 	waitForHeights(t, connection, func(current heights) bool { return current.SealedHeight > current.FinalHeight+1 })

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"crypto/ecdsa"
 	"encoding/json"
 	"math/big"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
@@ -38,9 +40,9 @@ func sendEnvelope(t testing.TB, connection *client.Client, wallet uint64, calls 
 	return result.Receipt
 }
 
-// createAsset returns an asset that holderWallet owns, and the hashes of the payments that made it.
-func createAsset(t testing.TB, connection *client.Client) (common.Address, []common.Hash) {
-	issuer, holder := allocation.DeriveDevnetAddress(issuerWallet), allocation.DeriveDevnetAddress(holderWallet)
+// createAsset returns an asset that holder owns, and the hashes of the payments that made it.
+func createAsset(t testing.TB, connection *client.Client, holder common.Address) (common.Address, []common.Hash) {
+	issuer := allocation.DeriveDevnetAddress(issuerWallet)
 	creation := sendEnvelope(t, connection, issuerWallet, client.NewCreateAssetCall("Test dollar", "TUSD", 2, issuer))
 	asset := creation.ListCreatedAssets()[0]
 	mint := sendEnvelope(t, connection, issuerWallet, client.NewMintCall(asset, holder, big.NewInt(1_000_000)))
@@ -68,12 +70,12 @@ func sendPaymentTypes(t *testing.T, connection *client.Client, asset common.Addr
 // sendMemoPayments pays memoReceiver with each of the types 0 to 2, and once with bytes after the last argument.
 // It returns once the payments are final.
 func sendMemoPayments(
-	t testing.TB, cluster *devnettest.Devnet, connection *client.Client, asset common.Address,
+	t testing.TB, cluster *devnettest.Devnet, connection *client.Client, key *ecdsa.PrivateKey, asset common.Address,
 ) (payments []memoPayment) {
 	const gas = 100_000
-	genesis, key := cluster.ReadGenesis(), allocation.DeriveDevnetKey(holderWallet)
+	genesis := cluster.ReadGenesis()
 	chainID, fee := new(big.Int).SetUint64(genesis.ChainID), new(big.Int).SetUint64(genesis.BaseFee)
-	firstNonce, err := connection.GetNonce(t.Context(), allocation.DeriveDevnetAddress(holderWallet))
+	firstNonce, err := connection.GetNonce(t.Context(), crypto.PubkeyToAddress(key.PublicKey))
 	require.NoError(t, err)
 	for index := range uint64(4) {
 		nonce := firstNonce + index

@@ -31,6 +31,8 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 			gateway := newClient(t, cluster.ListRPCURLs("gateway")...)
 			checkAnswers(t, cluster, recorded.AtEnd)
 			checkVersionsAreRaised(t, cluster)
+			checkMemos(t, cluster, recorded.MemoPayments)
+			checkReleasedMemoProofs(t, cluster, recorded.MemoPayments)
 			proofPaths, err := filepath.Glob(filepath.Join(cluster.Directory, proofsName, "*.json"))
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, len(proofPaths), len(recorded.AtEnd.Preconfirmed))
@@ -51,6 +53,7 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 
 			restoreAllProducers(t, cluster)
 			checkAnswers(t, cluster, recorded.AtBackup)
+			checkMemos(t, cluster, recorded.MemoPayments)
 			for name, cursor := range lostCursors {
 				requireChainReplaced(t, gateway, name, cursor)
 			}

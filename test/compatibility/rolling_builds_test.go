@@ -22,14 +22,13 @@ func buildBase(t testing.TB) build {
 	return build{version, devnettest.BuildCommit(t, version, strings.TrimSpace(string(contents)))}
 }
 
-// buildNext compiles this source as the next release would differ from it: with the next message version, support for
-// the next protocol version, and a new field in the frequent messages, which is signed where the message is.
+// buildNext compiles this source as the next release would differ from it: with the next message version, and a new
+// field in the frequent messages, which is signed where the message is.
 func buildNext(t testing.TB) build {
 	const version = "next-release"
 	const messageFiles, encoderFiles = "internal/protocol/wire/*.go", "internal/base/protostruct/*.go"
 	patches := []devnettest.Patch{
 		{Files: messageFiles, Pattern: `\bFormatVersion += \d+`, Text: "${0} + 1"},
-		{Files: "internal/protocol/chain/protocol_version.go", Pattern: `MaxProtocolVersion += \w+`, Text: "${0} + 1"},
 		// No sender sets the new field, so the encoder must write its zero value.
 		{Files: encoderFiles, Pattern: `case (!isEmpty\(value\)):`, Text: "case ${1} || f.number == 255:"},
 	}

@@ -2,24 +2,29 @@ package compatibility
 
 import (
 	"fmt"
+	"math/big"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 )
 
 const (
-	nextProtocolVersion = chain.MaxProtocolVersion + 1
+	// nextProtocolVersion is the first that the base lacks.
+	nextProtocolVersion = chain.ProtocolVersion3
 	// maxPreconfirmationPause is the target for a rolling upgrade without faults.
 	maxPreconfirmationPause = 300 * time.Millisecond
 )
@@ -31,10 +36,14 @@ var mixedNodes = []string{"gateway-0", "broker-0", "broker-1", "broker-2", "prod
 func TestRollingUpgradeFromTheBase(t *testing.T) {
 	c := startMixedCluster(t)
 	var faultsBeganAt time.Duration
+	var memoPayments []memoPayment
+	payMemos := prepareMemoPayments(t, c)
 	history := c.runUnderLoad(func() {
 		nodes := c.listNodes()
+		memoPayments = payMemos()
 		c.waitForFinalBlock()
 		c.replaceNodes(c.next, nodes)
+		memoPayments = append(memoPayments, payMemos()...)
 		c.checkVersions()
 		c.checkLinkVersion("producer-1", wire.FormatVersion+1)
 		c.waitForFinalBlock()
@@ -45,6 +54,8 @@ func TestRollingUpgradeFromTheBase(t *testing.T) {
 		c.injectFaults()
 		c.replaceNodes(c.base, nodes)
 		c.waitForFinalBlock()
+		// The base executes the blocks of the next release again, and must get the same effects.
+		runCommand(t, c.Devnet, "verify", "--dir", c.Directory)
 
 		c.replaceNodes(c.next, mixedNodes)
 		c.injectFaults()
@@ -52,11 +63,29 @@ func TestRollingUpgradeFromTheBase(t *testing.T) {
 		c.requireRefusedActivation(nodes[0])
 		c.replaceNodes(c.next, nodes)
 		c.activateNextVersion()
+		memoPayments = append(memoPayments, payMemos()...)
 	})
 	checkFirstAttempts(t, history, faultsBeganAt)
 	c.checkBaseIsRefused()
 	c.Executable = c.next.executable
 	runCommand(t, c.Devnet, "verify", "--dir", c.Directory)
+	checkMemos(t, c.Devnet, memoPayments)
+	// From the activation on, a block commits to the memo itself.
+	activated, err := newClient(t, c.balancerURL).GetPaymentProof(newContext(t), memoPayments[len(memoPayments)-1].Hash)
+	require.NoError(t, err)
+	assert.Nil(t, activated.GetTransfers().Transaction)
+}
+
+// prepareMemoPayments funds an account that the load does not use, and returns a function that pays from it.
+func prepareMemoPayments(t *testing.T, c *mixedCluster) func() []memoPayment {
+	connection := newClient(t, c.balancerURL)
+	key := allocation.DeriveDevnetKey(uint64(*walletCount))
+	payer := allocation.DeriveDevnetAddress(uint64(*walletCount))
+	asset, _ := createAsset(t, connection, payer)
+	funding := client.NewTransferCall(client.NativeAsset, payer, big.NewInt(params.Ether), nil)
+	_, err := connection.WaitForFinal(newContext(t), sendEnvelope(t, connection, issuerWallet, funding).Hash)
+	require.NoError(t, err)
+	return func() []memoPayment { return sendMemoPayments(t, c.Devnet, connection, key, asset) }
 }
 
 // BenchmarkRollingUpgrade upgrades, goes back and upgrades without faults. It needs an idle machine.

@@ -90,6 +90,13 @@ export function getSigningKeys(genesis: Genesis, blockNumber: bigint): SigningKe
   return computeKeys(genesis, learnedChanges.get(genesis) ?? [], blockNumber);
 }
 
+/** Returns the protocol version of a block, as far as the learned changes show it. */
+export function getProtocolVersion(genesis: Genesis, blockNumber: bigint): number {
+  const activations = (learnedChanges.get(genesis) ?? [])
+    .filter(({ setting, height }) => setting === "protocolVersion" && height <= blockNumber);
+  return Number(activations.at(-1)?.value ?? genesis.protocolVersion);
+}
+
 function isApproved(genesis: Genesis, earlier: readonly Change[], { hash, approvals }: Change): boolean {
   const { producers } = computeKeys(genesis, earlier, newestBlock);
   return approvals.every(({ producer, signature }) => isSignedBy(genesis, producers[producer], "configChange", hash, signature));

@@ -23,6 +23,8 @@ export interface Genesis {
   readonly chainId: number;
   /** The hash of block 0. It commits to the whole file, and every signature covers it. */
   readonly hash: Hash;
+  /** The protocol version that the chain starts with. */
+  readonly protocolVersion: number;
   /** The keys that the chain starts with. */
   readonly initialKeys: SigningKeys;
   /** The minimum balance that the chain starts with, if it has one. A base fee of 0 needs one. */
@@ -124,5 +126,6 @@ export function parseGenesis(contents: string | object): Genesis {
     failDecoding(file.producerKeys.length, "genesis.producerKeys.length", producerCounts.join(" or "));
   }
   const initialKeys = { producers: file.producerKeys, brokers: file.brokerKeys };
-  return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys, minimumBalance: file.minimumBalance };
+  const { chainId, protocolVersion = 1, minimumBalance } = file;
+  return { chainId, hash: computeGenesisHash(file), protocolVersion, initialKeys, minimumBalance };
 }

@@ -7,10 +7,12 @@ import {
 import { refreshConfigChanges } from "./changes.js";
 import { createObjectDecoder, decodeBoolean, decodeHash, decodeString, decodeUint64, isRecord } from "./decode.js";
 import type { Genesis } from "./genesis.js";
-import { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
+import { findMemos } from "./memo.js";
+import { InvalidProofError, type ProvenPosition, verifyCommitments, verifyProof } from "./proof.js";
 import { addRetryAfter } from "./retryafter.js";
 import { describePlainTransfer, describeTransfers, type PaymentContent } from "./transfers.js";
 
+const envelopeType = "0x76";
 const retryDelayMilliseconds = 100;
 /** The first statuses only set the height to exceed: they may come from gateways that froze at different heights. */
 const baselineMilliseconds = 500;
@@ -26,7 +28,7 @@ export class NoProofError extends Error {
 export interface ProvenPayment extends Omit<ProvenPosition, "transfers">, PaymentContent {
   /** The zero address if to is. Each of transfers has its own. */
   from: Address;
-  /** The inputs of verifyPayment. Store both. rawTransaction is "0x" if the proof itself has the transfers. */
+  /** The inputs of verifyPayment. Store both. rawTransaction is "0x" if the proof alone shows the transfers. */
   proof: unknown;
   rawTransaction: Hex;
 }
@@ -35,12 +37,11 @@ export interface ProvenPayment extends Omit<ProvenPosition, "transfers">, Paymen
 export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransaction: Hex): Promise<ProvenPayment> {
   if (!isHex(rawTransaction) || rawTransaction.length % 2 !== 0) throw new InvalidProofError("rawTransaction is not whole bytes in hex");
   const hash = rawTransaction === "0x" ? readClaimedHash(proof) : keccak256(rawTransaction);
-  const { transfers, ...position } = verifyProof(genesis, proof, hash);
-  if (transfers) {
-    const content = describeTransfers(transfers);
-    const from = content.to === zeroAddress ? zeroAddress : transfers[0]!.from;
-    return { ...position, ...content, from, proof, rawTransaction };
-  }
+  const verified = rawTransaction === "0x"
+    ? verifyProof(genesis, proof, hash)
+    : settleMemo(verifyCommitments(genesis, proof, hash), findMemos(rawTransaction)?.signed);
+  const { transfers, ...position } = verified;
+  if (transfers) return describeProvenTransfers(verified, proof, rawTransaction);
   if (rawTransaction === "0x") throw new InvalidProofError("the proof of a plain transfer needs its rawTransaction");
   const { chainId, to, value = 0n, data = "0x" } = parseTransaction(rawTransaction);
   if (chainId !== genesis.chainId || !to) {
@@ -48,6 +49,18 @@ export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransac
   }
   const from = await recoverTransactionAddress({ serializedTransaction: rawTransaction as TransactionSerialized });
   const content = describePlainTransfer({ from, to: getAddress(to), value, memo: data });
+  return { ...position, ...content, from, proof, rawTransaction };
+}
+
+/** Clears isMemoUnproven in a result of verifyCommitments. signedMemo is absent for an envelope, whose memo is right. */
+function settleMemo({ isMemoUnproven, ...position }: ProvenPosition, signedMemo?: Hex): ProvenPosition {
+  if (!isMemoUnproven || !signedMemo) return position;
+  return { ...position, transfers: (position.transfers ?? []).map((transfer) => ({ ...transfer, memo: signedMemo })) };
+}
+
+function describeProvenTransfers({ transfers = [], ...position }: ProvenPosition, proof: unknown, rawTransaction: Hex): ProvenPayment {
+  const content = describeTransfers(transfers);
+  const from = content.to === zeroAddress ? zeroAddress : transfers[0]!.from;
   return { ...position, ...content, from, proof, rawTransaction };
 }
 
@@ -62,7 +75,7 @@ function readClaimedHash(proof: unknown): Hash {
 const decodeClaim = createObjectDecoder({ transactionHash: decodeHash });
 
 type ProofMethod = {
-  Method: "zanzibar_getPaymentProof" | "eth_getRawTransactionByHash" | "zanzibar_getTransactionStatus";
+  Method: "zanzibar_getPaymentProof" | "eth_getRawTransactionByHash" | "eth_getTransactionByHash" | "zanzibar_getTransactionStatus";
   Parameters: [Hash];
   ReturnType: unknown;
 };
@@ -90,8 +103,15 @@ export async function provePayment(client: Pick<Client, "request">, genesis: Gen
     if (isRecord(proof) && proof.transfers !== undefined) {
       await refreshConfigChanges(client, genesis);
       const payment = await verifyPayment(genesis, proof, "0x");
-      if (payment.hash === hash.toLowerCase()) return payment;
-      throw new InvalidProofError(`the node sent the proof of ${payment.hash}, expected ${hash}`);
+      if (payment.hash !== hash.toLowerCase()) {
+        throw new InvalidProofError(`the node sent the proof of ${payment.hash}, expected ${hash}`);
+      }
+      if (!payment.isMemoUnproven) return payment;
+      // A private node hides the signed bytes of an envelope from its receiver, and those of no other such payment.
+      const transaction = await request("eth_getTransactionByHash");
+      if (isRecord(transaction) && transaction.redacted === true && transaction.type === envelopeType) {
+        return describeProvenTransfers(settleMemo(verifyCommitments(genesis, proof, hash)), proof, "0x");
+      }
     }
     const [rawTransaction] = proof === null
       ? [null]

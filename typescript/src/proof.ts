@@ -1,21 +1,24 @@
 // Verifies the two kinds of payment proof. docs/verification.md specifies them.
 import { concatHex, encodePacked, fromRlp, type Hash, type Hex, keccak256 } from "viem";
 
-import { getConfigChanges, getSigningKeys, learnConfigChanges } from "./changes.js";
+import { getConfigChanges, getProtocolVersion, getSigningKeys, learnConfigChanges } from "./changes.js";
 import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createOptionalDecoder, createStrictObjectDecoder, decodeHash, decodeUint32,
   decodeUint64, isRecord,
 } from "./decode.js";
 import { type Genesis, maxBrokerCount, minProducerCount } from "./genesis.js";
+import { computeCommittedLeaf, mayHaveWrongMemo } from "./memo.js";
 import { decodeSiblings, foldPath } from "./merkle.js";
 import {
   checkAscending, checkProducerMajority, decodeProducerSignatures, decodeSignature, type Domain, isSignedBy,
 } from "./signature.js";
-import { computeLeaf, decodeTransfers, listProvenTransfers, type Transfer } from "./transfers.js";
+import { decodeTransfers, listProvenTransfers, type Transfer } from "./transfers.js";
 
 const mixHashFieldIndex = 13;
 /** The first byte of each statement in a proof of version 3. */
 const statementVersion = 2;
+/** The first protocol version whose blocks commit to the right bytes of every memo. */
+const provenMemoProtocolVersion = 3;
 
 /** Reports a proof that proves nothing. */
 export class InvalidProofError extends Error {
@@ -33,10 +36,15 @@ export interface ProvenPosition {
   configChangeCount: number;
   /** The transfers that the proof discloses. It is absent for a plain transfer, whose signed transaction has them. */
   transfers?: Transfer[];
+  /**
+   * Is set if the memo of the only transfer is withheld, and reads "0x": a block of protocol version 2 may commit to
+   * other bytes. verifyPayment proves the memo with the signed transaction.
+   */
+  isMemoUnproven?: true;
 }
 
 const claimFields = {
-  version: createLiteralDecoder("0x1", "0x2", "0x3"), transactionHash: decodeHash, blockNumber: decodeUint64, transactionIndex: decodeUint32,
+  version: createLiteralDecoder("0x1", "0x2", "0x3", "0x4"), transactionHash: decodeHash, blockNumber: decodeUint64, transactionIndex: decodeUint32,
   members: createOptionalDecoder(decodeUint32), transfers: createOptionalDecoder(decodeTransfers),
   // learnProofChanges decodes them.
   configChanges: (value: unknown): unknown => value,
@@ -88,7 +96,7 @@ function checkPreconfirmation(genesis: Genesis, proof: Preconfirmation): void {
   checkAscending("the brokers of brokerAcks", brokerAcks.map(({ broker }) => broker));
   checkAscending("the transaction counts of paths", paths.map(({ transactionCount }) => transactionCount));
 
-  const leaf = computeLeaf(proof.transactionHash, proof.transfers);
+  const leaf = computeCommittedLeaf(proof.transactionHash, proof.transfers);
   const signedCounts = new Set([promise, ...brokerAcks].map(({ transactionCount }) => transactionCount));
   const roots = new Map(paths.map(({ transactionCount, siblings }) => {
     if (!signedCounts.has(transactionCount)) throw new Error(`no statement uses the path with transactionCount ${transactionCount}`);
@@ -111,7 +119,7 @@ function checkPreconfirmation(genesis: Genesis, proof: Preconfirmation): void {
 
 function checkFinality(genesis: Genesis, proof: Finality): void {
   const { blockNumber, blockHash, transactionCount, signatures } = proof;
-  const root = foldPath(computeLeaf(proof.transactionHash, proof.transfers), proof.transactionIndex, transactionCount, proof.siblings);
+  const root = foldPath(computeCommittedLeaf(proof.transactionHash, proof.transfers), proof.transactionIndex, transactionCount, proof.siblings);
   if (keccak256(proof.header) !== blockHash) throw new Error("blockHash is not the hash of header");
   checkProducerMajority(genesis, "signatures", signatures);
   const statement = encodePacked(["uint64", "bytes32", "uint32"], [blockNumber, blockHash, transactionCount]);
@@ -123,10 +131,11 @@ function checkFinality(genesis: Genesis, proof: Finality): void {
   if (mixHash !== root) throw new Error(`the path leads to ${root}, expected the header's mixHash ${mixHash}`);
 }
 
-/** A proof has version 3 if it names its members. Otherwise it has version 2 exactly if it carries changes. */
+/** A proof that names its members has version 3, or 4 with a transaction. Another has 2 exactly if it carries changes. */
 function checkVersion(genesis: Genesis, { version, members, transfers, configChanges }: Preconfirmation | Finality): void {
   const versionWithoutMembers = configChanges === undefined ? "0x1" : "0x2";
-  const expected = members === undefined ? versionWithoutMembers : "0x3";
+  const versionWithMembers = transfers?.transaction === undefined ? "0x3" : "0x4";
+  const expected = members === undefined ? versionWithoutMembers : versionWithMembers;
   if (version !== expected) throw new Error(`version is ${version}, expected ${expected} for its members and configChanges`);
   if (transfers && members === undefined) throw new Error(`version is ${version} with transfers, expected 0x3`);
   const allProducers = 2 ** genesis.initialKeys.producers.length - 1;
@@ -147,6 +156,13 @@ function learnProofChanges(genesis: Genesis, { configChanges }: Preconfirmation 
  * It passes the configuration changes in the proof to learnConfigChanges.
  */
 export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash): ProvenPosition {
+  const position = verifyCommitments(genesis, proof, expectedHash);
+  const { isMemoUnproven, transfers = [] } = position;
+  return isMemoUnproven ? { ...position, transfers: transfers.map((transfer) => ({ ...transfer, memo: "0x" })) } : position;
+}
+
+/** Is verifyProof, but leaves an unproven memo as the block commits to it. */
+export function verifyCommitments(genesis: Genesis, proof: unknown, expectedHash: Hash): ProvenPosition {
   const hash = decodeHash(expectedHash, "expectedHash");
   try {
     const value: unknown = typeof proof === "string" ? JSON.parse(proof.trim()) : proof;
@@ -159,7 +175,11 @@ export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash
     const { blockNumber, transactionIndex } = decoded;
     const status = "type" in decoded ? "final" : "preconfirmed";
     const position: ProvenPosition = { hash, status, blockNumber, transactionIndex, configChangeCount: getConfigChanges(genesis).length };
-    return decoded.transfers ? { ...position, transfers: listProvenTransfers(decoded.transfers) } : position;
+    if (!decoded.transfers) return position;
+    position.transfers = listProvenTransfers(decoded.transfers);
+    const isMemoUnproven = mayHaveWrongMemo(decoded.transfers) && decoded.transfers.transaction === undefined &&
+      getProtocolVersion(genesis, blockNumber) < provenMemoProtocolVersion;
+    return isMemoUnproven ? { ...position, isMemoUnproven } : position;
   } catch (cause) {
     throw new InvalidProofError(`invalid proof: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
   }

@@ -76,6 +76,7 @@ export const decodeListedTransfers = createArrayDecoder(createObjectDecoder({
 export const decodeTransfers = createStrictObjectDecoder({
   count: decodeUint32,
   root: decodeHash,
+  transaction: createOptionalDecoder(createBytesDecoder()),
   disclosed: createOptionalDecoder(createArrayDecoder(createStrictObjectDecoder({
     index: decodeUint32, salt: decodeHash, from: decodeAddress, to: decodeAddress, asset: decodeAddress,
     value: createQuantityDecoder(256), memo: createOptionalDecoder(createBytesDecoder()), siblings: decodeSiblings,

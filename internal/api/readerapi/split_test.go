@@ -6,14 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func TestPaymentWithSeveralTransfersShowsEachReaderItsOwn(t *testing.T) {
 	t.Parallel()
 	versioned := chainfixture.NewNetwork(1)
-	versioned.Genesis.SetProtocolVersion(chain.ProtocolVersion2)
 	branch := versioned.NewBranch()
 	gateway := startGateway(t, branch, Limits{})
 	const sender, feePayer, seller, courier, stranger = 0, 1, 2, 3, 4

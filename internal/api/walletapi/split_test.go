@@ -13,7 +13,6 @@ import (
 
 func startVersion2Node(t *testing.T) *testNode {
 	node := newTestNode(t)
-	node.network.Genesis.SetProtocolVersion(chain.ProtocolVersion2)
 	node.branch = node.network.NewBranch()
 	node.Backend = chainfixture.NewBackend(node.branch)
 	node.serve(node)

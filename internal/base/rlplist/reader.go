@@ -34,6 +34,9 @@ func NewReader(elements []byte) Reader { return Reader{elements: elements} }
 // GetConsumed returns the encoding of the elements that have been read.
 func (r *Reader) GetConsumed() []byte { return r.elements[:r.offset] }
 
+// CountRemainingBytes returns the length of the encoding of the elements that have not been read.
+func (r *Reader) CountRemainingBytes() int { return len(r.elements) - r.offset }
+
 // IsAtList reports whether the next element is a list.
 func (r *Reader) IsAtList() bool { return r.HasMore() && r.elements[r.offset] >= listTag }
 

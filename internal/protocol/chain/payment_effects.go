@@ -92,14 +92,6 @@ func (p *Payment) getPlainTransfer() effects.Transfer {
 	return effects.Transfer{From: p.Sender, To: p.To, Value: p.Value, Memo: p.Memo}
 }
 
-// locateCalldata returns the span of calldata, which is a part of raw that shares its capacity.
-func locateCalldata(raw, calldata []byte) effects.Span {
-	if len(calldata) == 0 {
-		return effects.Span{}
-	}
-	return effects.Span{Offset: uint32(cap(raw) - cap(calldata)), Length: uint32(len(calldata))}
-}
-
 // DecodeEffects fills results, which has one element for each payment of a batch. Unlike DecodeBody it hashes nothing.
 // For a plain transfer it allocates nothing if the element's Transfers has a capacity.
 func (e *Entry) DecodeEffects(results []effects.Effects) error {

@@ -41,7 +41,7 @@ type transactionFields struct {
 
 // decode accepts only canonical RLP, so one transaction has one encoding and one hash.
 func (f *transactionFields) decode(raw []byte) error {
-	whole := raw
+	signedBytes := len(raw)
 	if len(raw) == 0 || raw[0] <= maxTransactionType {
 		if len(raw) <= 1 {
 			return errTypedTransactionTooShort
@@ -71,7 +71,7 @@ func (f *transactionFields) decode(raw []byte) error {
 	}
 	f.gasLimit = reader.ReadUint64()
 	f.to, f.value, f.calldata = reader.ReadString(), reader.ReadInteger(), reader.ReadString()
-	f.memo = locateCalldata(whole, f.calldata)
+	f.memo = effects.NewSpanBefore(signedBytes-reader.CountRemainingBytes(), len(f.calldata))
 	if f.transactionType != types.LegacyTxType {
 		reader.RecordError(f.countAccessList(reader.ReadList()))
 	}

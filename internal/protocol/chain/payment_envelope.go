@@ -49,9 +49,11 @@ func (p *Payment) decodeEnvelope(raw []byte) error {
 		return err
 	}
 	first := &content.Calls[0]
+	calls := envelope.LocateCalls(raw)
+	memo := effects.NewSpanBefore(calls.FindNextInputEnd(), len(first.Input))
 	*p = Payment{
 		Raw: raw, Hash: ComputeKeccak(raw), To: first.To, Value: first.Value, Nonce: content.Nonce,
-		Memo: locateCalldata(raw, first.Input), GasUsed: ComputeEnvelopeGas(content), FeeCap: math.MaxUint64,
+		Memo: memo, GasUsed: ComputeEnvelopeGas(content), FeeCap: math.MaxUint64,
 		Envelope: &SignedEnvelope{Envelope: content},
 	}
 	if content.MaxFee.IsUint64() {
@@ -246,9 +248,6 @@ func (p *Payment) GetFirstCall() (call envelope.Call) {
 	}
 	return call
 }
-
-// LocateInput returns the span in Raw of a part of the calldata of the parsed payment, or of the input of a call.
-func (p *Payment) LocateInput(input []byte) effects.Span { return locateCalldata(p.Raw, input) }
 
 // GetIntentID returns Effects.IntentID of an executed payment that has one.
 func (p *Payment) GetIntentID() (common.Hash, bool) {

@@ -16,10 +16,12 @@ const (
 	ProtocolVersion1 ProtocolVersion = 1 + iota
 	// ProtocolVersion2 has entry format 3, statements that name their signer and the producers, and changeable limits.
 	ProtocolVersion2
+	// ProtocolVersion3 records the memo of transferWithMemo in a transaction of type 0 to 2 where the calldata has it.
+	ProtocolVersion3
 
 	// MinProtocolVersion and MaxProtocolVersion bound the versions that this release supports.
 	MinProtocolVersion = ProtocolVersion1
-	MaxProtocolVersion = ProtocolVersion2
+	MaxProtocolVersion = ProtocolVersion3
 )
 
 // ErrUnsupportedProtocolVersion reports a block that only another release can process. The node must stop.

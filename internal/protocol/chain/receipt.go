@@ -47,7 +47,7 @@ func (r *ReceiptEncoder) AppendReceipt(buffer []byte, payment *Payment) []byte {
 func (r *ReceiptEncoder) encodeBloomAndLogs(payment *Payment) []byte {
 	writer := rlp.NewEncoderBuffer(nil)
 	logs := writer.List()
-	for log := range payment.Effects.Logs(payment.Raw) {
+	for log := range payment.Effects.CommittedLogs(payment.Raw) {
 		writeLog(writer, &log)
 		r.values.AddLog(&log)
 	}
@@ -89,7 +89,7 @@ func writeLog(writer rlp.EncoderBuffer, log *effects.Log) {
 func (p *Payment) ComputeBloom() types.Bloom {
 	var values BloomBuilder
 	if p.Effects != nil {
-		for log := range p.Effects.Logs(p.Raw) {
+		for log := range p.Effects.CommittedLogs(p.Raw) {
 			values.AddLog(&log)
 		}
 	}

@@ -44,12 +44,21 @@ type Transfer struct {
 	// Asset is the zero address for the native asset. Any other asset is minted from the zero address and burned to it.
 	Asset common.Address
 	Value uint256.Int
-	Memo  Span
+	// Memo is the span that the block commits to. GetMemo returns the bytes to show.
+	Memo Span
 }
 
 // Span locates bytes within a signed transaction, so that effects need not repeat them. An empty span has Offset 0.
 type Span struct {
 	Offset, Length uint32
+}
+
+// NewSpanBefore returns the span of length bytes whose end is at the offset end.
+func NewSpanBefore(end, length int) Span {
+	if length == 0 {
+		return Span{}
+	}
+	return Span{Offset: uint32(end - length), Length: uint32(length)}
 }
 
 // Event is an Ethereum log that does not follow from a Transfer.
@@ -146,7 +155,7 @@ func (e *Effects) AppendTransfersJSON(buffer, signed []byte, isOwn func(common.A
 		} else {
 			buffer = append(append(buffer, `","value":"`...), transfer.Value.Hex()...)
 		}
-		buffer = fasthex.Append(append(buffer, `","memo":"0x`...), transfer.Memo.GetBytes(signed))
+		buffer = fasthex.Append(append(buffer, `","memo":"0x`...), transfer.GetMemo(signed))
 		if !transfer.IsNative() {
 			buffer = fasthex.Append(append(buffer, `","asset":"0x`...), transfer.Asset[:])
 		}

@@ -70,6 +70,17 @@ func (e *Effects) CountLogs() int {
 //
 // The Topics and Data of a log are valid only until the next one, and must not be modified.
 func (e *Effects) Logs(signed []byte) iter.Seq[Log] {
+	return e.iterateLogs(signed, (*Transfer).GetMemo)
+}
+
+// CommittedLogs is Logs with the memos that the receiptsRoot and the logsBloom of a block commit to.
+func (e *Effects) CommittedLogs(signed []byte) iter.Seq[Log] {
+	return e.iterateLogs(signed, (*Transfer).getCommittedMemo)
+}
+
+func (t *Transfer) getCommittedMemo(signed []byte) []byte { return t.Memo.GetBytes(signed) }
+
+func (e *Effects) iterateLogs(signed []byte, getMemo func(*Transfer, []byte) []byte) iter.Seq[Log] {
 	return func(yield func(Log) bool) {
 		var words *transferLogWords
 		events := e.Events
@@ -92,7 +103,8 @@ func (e *Effects) Logs(signed []byte) iter.Seq[Log] {
 			if words == nil {
 				words = new(transferLogWords)
 			}
-			if !words.yieldLogs(&e.Transfers[index], index, signed, yield) {
+			transfer := &e.Transfers[index]
+			if !words.yieldLogs(transfer, index, getMemo(transfer, signed), yield) {
 				return
 			}
 		}
@@ -105,7 +117,7 @@ type transferLogWords struct {
 	data   [common.HashLength]byte
 }
 
-func (w *transferLogWords) yieldLogs(transfer *Transfer, index int, signed []byte, yield func(Log) bool) bool {
+func (w *transferLogWords) yieldLogs(transfer *Transfer, index int, memo []byte, yield func(Log) bool) bool {
 	const paddingBytes = common.HashLength - common.AddressLength
 	w.topics[0] = TransferTopic
 	copy(w.topics[1][paddingBytes:], transfer.From[:])
@@ -119,7 +131,7 @@ func (w *transferLogWords) yieldLogs(transfer *Transfer, index int, signed []byt
 		return true
 	}
 	w.topics[0] = TransferWithMemoTopic
-	w.topics[3] = common.Hash(transfer.Memo.GetBytes(signed))
+	w.topics[3] = common.Hash(memo)
 	log.Topics = w.topics[:]
 	return yield(log)
 }

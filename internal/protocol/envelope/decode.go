@@ -21,7 +21,7 @@ var (
 func IsEnvelope(raw []byte) bool { return len(raw) > 0 && raw[0] == Type }
 
 // Decode replaces e with the envelope in raw, whose signatures may be missing. It accepts only canonical RLP, so Encode
-// returns raw. The Input of each call and SenderSignature are parts of raw that share its capacity.
+// returns raw. The Input of each call and SenderSignature are parts of raw.
 func (e *Envelope) Decode(raw []byte) error {
 	if !IsEnvelope(raw) {
 		return fmt.Errorf("%w: the first byte is not %#x", ErrInvalid, Type)
@@ -95,6 +95,20 @@ func (c *Call) decode(calls *rlplist.Reader, index int) {
 
 // DecodeFirstCall returns the first call of raw, which Decode must accept. It reads no other.
 func DecodeFirstCall(raw []byte) (call Call) {
+	calls := LocateCalls(raw)
+	call.decode(&calls.reader, 0)
+	return call
+}
+
+// CallLocator gives the positions of the calls in an encoded envelope, in their order.
+type CallLocator struct {
+	reader rlplist.Reader
+	// end is the offset in the envelope at which the list of calls ends.
+	end int
+}
+
+// LocateCalls returns the locator for raw, which Decode must accept.
+func LocateCalls(raw []byte) CallLocator {
 	const precedingFieldCount = 4
 	outer := rlplist.NewReader(raw[1:])
 	fields := outer.ReadList()
@@ -102,8 +116,13 @@ func DecodeFirstCall(raw []byte) (call Call) {
 		fields.ReadString()
 	}
 	calls := fields.ReadList()
-	call.decode(&calls, 0)
-	return call
+	return CallLocator{reader: calls, end: len(raw) - fields.CountRemainingBytes()}
+}
+
+// FindNextInputEnd moves to the next call, and returns the offset at which its input, the last field, ends.
+func (l *CallLocator) FindNextInputEnd() int {
+	l.reader.ReadList()
+	return l.end - l.reader.CountRemainingBytes()
 }
 
 func (e *Envelope) decodeAccessList(tuples rlplist.Reader) error {

@@ -182,8 +182,11 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		require.Equal(t, payment.Envelope.Calls[0], payment.GetFirstCall())
+		require.Equal(t, string(payment.Envelope.Calls[0].Input), string(payment.GetMemo()))
+		locator := envelope.LocateCalls(raw)
 		for _, call := range payment.Envelope.Calls {
-			require.Equal(t, string(call.Input), string(payment.LocateInput(call.Input).GetBytes(raw)))
+			end := locator.FindNextInputEnd()
+			require.Equal(t, string(call.Input), string(raw[end-len(call.Input):end]))
 		}
 		if payment.RecoverSender(vectorGenesis.ChainID) == nil {
 			require.NotZero(t, payment.GetFeePayer())

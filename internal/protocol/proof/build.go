@@ -167,7 +167,7 @@ func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Pr
 	prefixes := certificate.ListPrefixes()
 	members := hexutil.Uint64(certificate.Prefix.Members)
 	preconfirmation := &Preconfirmation{
-		Version:          selectVersion(members, nil),
+		Version:          selectVersion(members, nil, nil),
 		Members:          members,
 		TransactionHash:  payments.getLeaf(index),
 		BlockNumber:      hexutil.Uint64(certificate.Prefix.Position.Block),

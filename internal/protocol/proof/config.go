@@ -4,16 +4,29 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// AttachConfigChanges adds the changes of schedule that lead from the keys of the genesis to those of the proof's block.
+// AttachConfigChanges adds the changes of schedule that a verifier of the proof needs. Transfers must be set before.
 func (p *Preconfirmation) AttachConfigChanges(schedule chain.Schedule) {
-	p.ConfigChanges = schedule.GetKeyChanges(uint64(p.BlockNumber))
-	p.Version = selectVersion(p.Members, p.ConfigChanges)
+	p.ConfigChanges = selectConfigChanges(schedule, uint64(p.BlockNumber), p.Transfers)
+	p.Version = selectVersion(p.Members, p.ConfigChanges, p.Transfers)
 }
 
 // AttachConfigChanges is that of a Preconfirmation.
 func (f *Finality) AttachConfigChanges(schedule chain.Schedule) {
-	f.ConfigChanges = schedule.GetKeyChanges(uint64(f.BlockNumber))
-	f.Version = selectVersion(f.Members, f.ConfigChanges)
+	f.ConfigChanges = selectConfigChanges(schedule, uint64(f.BlockNumber), f.Transfers)
+	f.Version = selectVersion(f.Members, f.ConfigChanges, f.Transfers)
+}
+
+// selectConfigChanges returns the shortest prefix of the changes that gives the keys of block. If the memo of transfers
+// depends on it, the prefix also shows that block has protocol version 3 or later.
+func selectConfigChanges(schedule chain.Schedule, block uint64, transfers *Transfers) []chain.ConfigChange {
+	shown := schedule
+	shown.Changes = schedule.GetKeyChanges(block)
+	if transfers.mayHaveWrongMemo() && schedule.GetProtocolVersion(block) >= chain.ProtocolVersion3 {
+		for shown.GetProtocolVersion(block) < chain.ProtocolVersion3 {
+			shown.Changes = schedule.Changes[:len(shown.Changes)+1]
+		}
+	}
+	return shown.Changes
 }
 
 // LearnConfigChanges verifies changes, a list from the genesis on, and keeps it unless the Verifier knows a longer one.

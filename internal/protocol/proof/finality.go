@@ -34,7 +34,7 @@ type Finality struct {
 	Path
 	// Signatures come from a quorum of the producers, in ascending order of Producer.
 	Signatures []ProducerSignature `json:"signatures"`
-	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
+	// ConfigChanges lead from the keys of the genesis to those of the block. See AttachConfigChanges.
 	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
 }
 
@@ -81,7 +81,8 @@ func (c *Cache) BuildHeldFinality(
 
 func assembleFinality(payments *tree, seal *chain.Entry, signatures []chain.FinalitySignature, index uint32) *Finality {
 	finality := &Finality{
-		Type: FinalityType, Version: selectVersion(hexutil.Uint64(seal.Members), nil), Members: hexutil.Uint64(seal.Members),
+		Type: FinalityType, Version: selectVersion(hexutil.Uint64(seal.Members), nil, nil),
+		Members:         hexutil.Uint64(seal.Members),
 		TransactionHash: payments.getLeaf(index), BlockNumber: hexutil.Uint64(seal.Block),
 		TransactionIndex: hexutil.Uint64(index),
 		BlockHash:        seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),

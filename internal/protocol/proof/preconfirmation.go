@@ -27,7 +27,7 @@ type Preconfirmation struct {
 	BrokerAcks []BrokerAck `json:"brokerAcks"`
 	// Paths holds one path for each distinct TransactionCount of the statements, in ascending order.
 	Paths []Path `json:"paths"`
-	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
+	// ConfigChanges lead from the keys of the genesis to those of the block. See AttachConfigChanges.
 	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
 }
 

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -21,6 +22,8 @@ type Transfers struct {
 	Root common.Hash `json:"root"`
 	// Disclosed is in ascending order of Index. It says nothing about the other transfers.
 	Disclosed []DisclosedTransfer `json:"disclosed,omitempty"`
+	// Transaction is the signed payment. It is set only to prove a memo: see Verifier.NeedsTransaction.
+	Transaction hexutil.Bytes `json:"transaction,omitempty"`
 }
 
 // DisclosedTransfer is one transfer, with its path to Transfers.Root.
@@ -32,7 +35,7 @@ type DisclosedTransfer struct {
 	// Asset is the zero address for the native asset.
 	Asset common.Address `json:"asset"`
 	Value *hexutil.U256  `json:"value"`
-	// Memo is nil if it is empty.
+	// Memo is nil if it is empty. It is not proven while Verifier.NeedsTransaction is true.
 	Memo     hexutil.Bytes `json:"memo,omitempty"`
 	Siblings []common.Hash `json:"siblings"`
 }
@@ -54,13 +57,19 @@ func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTra
 		transfers.Root = leaves.computeRoot(0, count)
 	}
 	for index, transfer := range salted {
-		if isDisclosed(&transfer) {
-			transfers.Disclosed = append(transfers.Disclosed, DisclosedTransfer{
-				Index: hexutil.Uint64(index), Salt: transfer.Salt, From: transfer.From, To: transfer.To,
-				Asset: transfer.Asset, Value: (*hexutil.U256)(&transfer.Value),
-				Memo:     slices.Clone(payment.Effects.Transfers[index].Memo.GetBytes(payment.Raw)),
-				Siblings: leaves.buildPath(uint32(index), count),
-			})
+		if !isDisclosed(&transfer) {
+			continue
+		}
+		recorded := &payment.Effects.Transfers[index]
+		memo := recorded.GetMemo(payment.Raw)
+		transfers.Disclosed = append(transfers.Disclosed, DisclosedTransfer{
+			Index: hexutil.Uint64(index), Salt: transfer.Salt, From: transfer.From, To: transfer.To,
+			Asset: transfer.Asset, Value: (*hexutil.U256)(&transfer.Value), Memo: slices.Clone(memo),
+			Siblings: leaves.buildPath(uint32(index), count),
+		})
+		if !bytes.Equal(memo, recorded.Memo.GetBytes(payment.Raw)) {
+			// Both parties of the only transfer of such a payment may read its transaction.
+			transfers.Transaction = slices.Clone(payment.Raw)
 		}
 	}
 	return transfers
@@ -88,9 +97,18 @@ func computeLeaf(hash common.Hash, transfers *Transfers) (common.Hash, error) {
 	if transfers.Disclosed != nil && len(transfers.Disclosed) == 0 {
 		return common.Hash{}, errors.New("transfers.disclosed is empty, expected a transfer or no such field")
 	}
+	version2Memo, err := transfers.checkTransaction(hash)
+	if err != nil {
+		return common.Hash{}, err
+	}
 	minIndex := hexutil.Uint64(0)
 	for position, disclosed := range transfers.Disclosed {
-		if err := disclosed.verify(transfers, minIndex); err != nil {
+		err := disclosed.verify(transfers, minIndex)
+		if err != nil && version2Memo != nil {
+			disclosed.Memo = version2Memo
+			err = disclosed.verify(transfers, minIndex)
+		}
+		if err != nil {
 			return common.Hash{}, fmt.Errorf("transfers.disclosed[%d]: %w", position, err)
 		}
 		minIndex = disclosed.Index + 1

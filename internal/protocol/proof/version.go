@@ -18,10 +18,14 @@ const (
 	ChangedKeysFormatVersion = 2
 	// MembersFormatVersion has Members, and may have ConfigChanges and Transfers.
 	MembersFormatVersion = 3
+	// TransactionFormatVersion is MembersFormatVersion with Transfers.Transaction.
+	TransactionFormatVersion = 4
 )
 
-func selectVersion(members hexutil.Uint64, changes []chain.ConfigChange) hexutil.Uint64 {
+func selectVersion(members hexutil.Uint64, changes []chain.ConfigChange, transfers *Transfers) hexutil.Uint64 {
 	switch {
+	case members != 0 && transfers != nil && transfers.Transaction != nil:
+		return TransactionFormatVersion
 	case members != 0:
 		return MembersFormatVersion
 	case changes != nil:
@@ -41,7 +45,7 @@ type versionedFields struct {
 // checkVersion learns the changes of a proof, and returns the producers of its block.
 func (v *Verifier) checkVersion(fields versionedFields) (membership.Configuration, error) {
 	var members membership.Configuration
-	switch expected := selectVersion(fields.members, fields.changes); {
+	switch expected := selectVersion(fields.members, fields.changes, fields.transfers); {
 	case fields.version != expected:
 		return members, fmt.Errorf("version is %d with members %s and %d configChanges, expected %d",
 			fields.version, fields.members, len(fields.changes), expected)

@@ -162,10 +162,23 @@ func (x *Executor) callTransfer(call invocation) error {
 }
 
 func (x *Executor) callTransferWithMemo(call invocation) error {
-	return x.transferAsset(x.result.Sender, call.getAddress(0), call.asset, call.getInteger(1), call.getWord(2))
+	memo := x.locateMemoArgument(call.input)
+	return x.transferAsset(x.result.Sender, call.getAddress(0), call.asset, call.getInteger(1), &memo)
 }
 
-func (x *Executor) transferAsset(from, to common.Address, asset uint32, amount uint256.Int, memo []byte) error {
+// locateMemoArgument returns the span to record for the memo of a transferWithMemo with that input.
+func (x *Executor) locateMemoArgument(input effects.Span) effects.Span {
+	switch {
+	case x.payment == nil:
+		return effects.Span{}
+	case x.Block.HasVersion2Memos && x.payment.Envelope == nil:
+		return effects.LocateVersion2Memo(len(x.payment.Raw), int(input.Length))
+	default:
+		return effects.Span{Offset: input.Offset + effects.MemoArgumentOffset, Length: wordBytes}
+	}
+}
+
+func (x *Executor) transferAsset(from, to common.Address, asset uint32, amount uint256.Int, memo *effects.Span) error {
 	if err := x.checkReceiver(&to); err != nil {
 		return err
 	}

@@ -94,6 +94,8 @@ type invocation struct {
 	arguments []byte
 	// asset is the number of the called asset, or 0.
 	asset uint32
+	// input is the span of the selector and the arguments in the transaction. It is empty in a dry run.
+	input effects.Span
 }
 
 func (i invocation) getWord(index int) []byte {
@@ -161,7 +163,7 @@ func (f *function) checkArguments(invoked invocation) error {
 }
 
 // callFunction runs a call of a payment.
-func (x *Executor) callFunction(call *envelope.Call) error {
+func (x *Executor) callFunction(call *envelope.Call, input effects.Span) error {
 	called, invoked, err := x.findFunction(call)
 	if err != nil {
 		return err
@@ -169,6 +171,7 @@ func (x *Executor) callFunction(call *envelope.Call) error {
 	if called.isView {
 		return fmt.Errorf("%w: %s only reads; use eth_call", ErrInvalidCall, called.method.Sig)
 	}
+	invoked.input = input
 	return called.run(x, invoked)
 }
 

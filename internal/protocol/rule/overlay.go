@@ -137,8 +137,8 @@ func (x *Executor) getBalance(owner *common.Address, asset uint32) *uint256.Int 
 	return &x.balances[len(x.balances)-1].amount
 }
 
-// moveFunds adds a transfer if from can pay it, or if that failure is deferred. memo is a part of the input of a call.
-func (x *Executor) moveFunds(from, to *common.Address, asset uint32, amount *uint256.Int, memo []byte) error {
+// moveFunds adds a transfer if from can pay it, or if that failure is deferred. memo may be nil.
+func (x *Executor) moveFunds(from, to *common.Address, asset uint32, amount *uint256.Int, memo *effects.Span) error {
 	if x.isHidden(from) {
 		x.addTransfer(from, to, asset, amount, memo)
 		return nil
@@ -180,13 +180,13 @@ func (e fundsError) Error() string {
 }
 
 // addTransfer adds a transfer whose amount has been debited or minted. The supply bounds the receiver's balance.
-func (x *Executor) addTransfer(from, to *common.Address, asset uint32, amount *uint256.Int, memo []byte) {
+func (x *Executor) addTransfer(from, to *common.Address, asset uint32, amount *uint256.Int, memo *effects.Span) {
 	if credited := x.findBalance(to, asset); credited != nil {
 		credited.Add(credited, amount)
 	}
 	transfer := effects.Transfer{From: *from, To: *to, Asset: effects.GetAssetAddress(asset), Value: *amount}
-	if x.payment != nil {
-		transfer.Memo = x.payment.LocateInput(memo)
+	if memo != nil {
+		transfer.Memo = *memo
 	}
 	x.result.Transfers = append(x.result.Transfers, transfer)
 }

@@ -30,7 +30,7 @@ func Call(
 			return x.output, err
 		}
 	}
-	if err := x.executeCall(&call); err != nil {
+	if err := x.executeCall(&call, effects.Span{}); err != nil {
 		return nil, err
 	}
 	if err := x.getReadableError(isReadable); err != nil {

@@ -38,19 +38,23 @@ type Block struct {
 	FeeAccount, Authority common.Address
 	// HasCalls is set from protocol version 2 on. Without it there is no envelope, and no address is reserved.
 	HasCalls bool
+	// HasVersion2Memos is set in protocol version 2. See effects.LocateVersion2Memo.
+	HasVersion2Memos bool
 }
 
 // NewBlock returns the block of schedule with that number and timestamp.
 func NewBlock(schedule chain.Schedule, number, timestamp uint64) Block {
+	version := schedule.GetProtocolVersion(number)
 	return Block{
-		ChainID:        schedule.Genesis.ChainID,
-		Number:         number,
-		Timestamp:      timestamp,
-		BaseFee:        schedule.GetBaseFee(number),
-		MinimumBalance: schedule.GetMinimumBalance(number),
-		FeeAccount:     schedule.GetFeeAccount(number),
-		Authority:      schedule.GetAuthority(number),
-		HasCalls:       schedule.GetProtocolVersion(number) >= chain.ProtocolVersion2,
+		ChainID:          schedule.Genesis.ChainID,
+		Number:           number,
+		Timestamp:        timestamp,
+		BaseFee:          schedule.GetBaseFee(number),
+		MinimumBalance:   schedule.GetMinimumBalance(number),
+		FeeAccount:       schedule.GetFeeAccount(number),
+		Authority:        schedule.GetAuthority(number),
+		HasCalls:         version >= chain.ProtocolVersion2,
+		HasVersion2Memos: version == chain.ProtocolVersion2,
 	}
 }
 
@@ -219,8 +223,20 @@ func (x *Executor) chargeFee() error {
 }
 
 func (x *Executor) executeCalls(calls []envelope.Call) error {
+	var locator envelope.CallLocator
+	if x.payment != nil && len(calls) > 1 {
+		locator = envelope.LocateCalls(x.payment.Raw)
+	}
 	for index := range calls {
-		if err := x.executeCall(&calls[index]); err != nil {
+		var input effects.Span
+		switch {
+		case x.payment == nil:
+		case len(calls) == 1:
+			input = x.payment.Memo
+		default:
+			input = effects.NewSpanBefore(locator.FindNextInputEnd(), len(calls[index].Input))
+		}
+		if err := x.executeCall(&calls[index], input); err != nil {
 			if len(calls) == 1 {
 				return err
 			}
@@ -230,17 +246,18 @@ func (x *Executor) executeCalls(calls []envelope.Call) error {
 	return nil
 }
 
-func (x *Executor) executeCall(call *envelope.Call) error {
+// executeCall takes the span of call.Input in the transaction, which is empty in a dry run.
+func (x *Executor) executeCall(call *envelope.Call, input effects.Span) error {
 	if err := x.checkNotFrozen(&x.result.Sender); err != nil {
 		return err
 	}
 	if x.Block.IsReserved(&call.To) {
-		return x.callFunction(call)
+		return x.callFunction(call, input)
 	}
 	if err := x.checkNotFrozen(&call.To); err != nil {
 		return err
 	}
-	return x.moveFunds(&x.result.Sender, &call.To, 0, &call.Value, call.Input)
+	return x.moveFunds(&x.result.Sender, &call.To, 0, &call.Value, &input)
 }
 
 // finishResult numbers the logs, and checks the size of the effects.

@@ -85,7 +85,6 @@ func fillChain(t testing.TB, built *Chain, height, forkBlock int, beginFork func
 // one.
 func NewChainWithSplits(t testing.TB, height uint64) *Chain {
 	built := newEmptyChain(t)
-	built.Network.Genesis.SetProtocolVersion(chain.ProtocolVersion2)
 	branch := built.Network.NewBranch()
 	for number := range height {
 		branch.AddSplit(0, 1,

@@ -129,7 +129,7 @@ func Run(fullSeed uint64, tracer Tracer) Result {
 		parameters.changeCount = 2 + random.IntN(5)
 	}
 	if seed >= FirstActivationSeed && seed < FirstFiveProducerSeed {
-		parameters.protocolVersion, parameters.activatesVersion = chain.MaxProtocolVersion-1, true
+		parameters.protocolVersion, parameters.activatesVersion = chain.MinProtocolVersion, true
 	}
 	if fullSeed >= FirstDistanceSeed {
 		parameters.drawDistance(random)

@@ -104,7 +104,7 @@ func encodeTransfers(rows *rowWriter, block *chain.Block) error {
 			rows.addBytes(transfer.From[:])
 			rows.addBytes(transfer.To[:])
 			rows.addNumeric(transfer.Value)
-			rows.addBytes(transfer.Memo.GetBytes(payment.Raw))
+			rows.addBytes(transfer.GetMemo(payment.Raw))
 			if err := rows.endRow(); err != nil {
 				return err
 			}

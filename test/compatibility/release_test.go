@@ -109,6 +109,10 @@ func assertContainsFields(t *testing.T, expected, actual any, path string) {
 	switch expected := expected.(type) {
 	case map[string]any:
 		require.IsType(t, expected, actual, path)
+		if nonce, isSubstituted := actual.(map[string]any)["signedNonce"]; isSubstituted && expected["signedNonce"] == nil {
+			// The release had the nonce of a nonce key in the field that stock clients take for the account's.
+			actual.(map[string]any)["nonce"] = nonce
+		}
 		for name, value := range expected {
 			require.Contains(t, actual, name, path)
 			if !slices.Contains(volatileFields, name) {

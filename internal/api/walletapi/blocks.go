@@ -132,7 +132,7 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendVisibleTransaction(nil, &record, baseFee, newVisibility(call.Grant(), record.Payment))
+	return appendVisibleTransaction(nil, &record, baseFee, newVisibility(call.Grant(), record.Payment), selectedByBlock)
 }
 
 // loadPaymentAt returns a record without a payment if index is beyond the block. Of a block outside the view, it reads only that payment.

@@ -274,7 +274,8 @@ func (b *blockContents) encodeWithTransactions() (buffer []byte, err error) {
 	buffer = b.startBlock(transactionBytes)
 	for index, payment := range chain.IteratePayments(b.entries) {
 		record := b.buildRecord(index, payment)
-		buffer, err = appendVisibleTransaction(appendSeparator(buffer), &record, b.header.BaseFee.Uint64(), fullVisibility)
+		buffer, err = appendVisibleTransaction(
+			appendSeparator(buffer), &record, b.header.BaseFee.Uint64(), fullVisibility, selectedByBlock)
 		if err != nil {
 			return nil, err
 		}

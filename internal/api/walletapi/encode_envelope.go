@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -15,18 +16,21 @@ import (
 
 // An envelope has the JSON form that viem/tempo reads. ethers also needs to, value, input, v, r and s at the top level.
 
-const scalarBytes = 32
+const (
+	scalarBytes    = 32
+	jsonWhitespace = " \t\r\n"
+)
 
 // appendVisibleTransaction is appendTransaction for a payment of any type.
 func appendVisibleTransaction(
-	buffer []byte, record *chainview.PaymentRecord, baseFee uint64, shown visibility,
+	buffer []byte, record *chainview.PaymentRecord, baseFee uint64, shown visibility, selected selection,
 ) ([]byte, error) {
 	payment := record.Payment
 	switch {
 	case !shown.showsAll:
 		return appendRedactedTransaction(buffer, record, baseFee, shown), nil
 	case envelope.IsEnvelope(payment.Raw):
-		return appendSignedEnvelope(buffer, record, baseFee)
+		return appendSignedEnvelope(buffer, record, baseFee, selected)
 	case payment.Effects == nil:
 		return appendTransaction(buffer, record, baseFee)
 	}
@@ -54,13 +58,19 @@ func appendRedactedTransaction(
 	return append(buffer, `,"nonce":"0x0","v":"0x0","r":"0x0","s":"0x0","redacted":true}`...)
 }
 
-func appendSignedEnvelope(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) ([]byte, error) {
+func appendSignedEnvelope(
+	buffer []byte, record *chainview.PaymentRecord, baseFee uint64, selected selection,
+) ([]byte, error) {
 	var decoded envelope.Envelope
 	if err := decoded.Decode(record.Payment.Raw); err != nil {
 		return nil, err
 	}
 	buffer = appendTransactionStart(buffer, record)
 	buffer = appendQuantity(buffer, `,"gasPrice":`, baseFee)
+	if needsSubstituteNonce(&decoded, record, selected) {
+		buffer = appendQuantity(buffer, `,"signedNonce":`, decoded.Nonce)
+		decoded.Nonce = computeSubstituteNonce(&decoded, record.Payment.Hash)
+	}
 	buffer = appendEnvelopeFields(append(buffer, ','), &decoded)
 	if signature := decoded.FeePayerSignature; len(signature) > 0 {
 		buffer = append(buffer, `,"feePayerSignature":{`...)
@@ -135,8 +145,13 @@ func appendSenderSignature(buffer, signature []byte) ([]byte, error) {
 	if parsed.Type == passkey.TypeP256 {
 		buffer = strconv.AppendBool(append(buffer, `,"type":"p256","preHash":`...), parsed.IsPrehashed)
 	} else {
-		data := slices.Concat(parsed.AuthenticatorData[:], parsed.ClientDataJSON)
-		buffer = appendData(buffer, `,"type":"webAuthn","webauthnData":`, data)
+		// viem finds the JSON by its last byte, and cannot read the whole block if that is not a brace.
+		clientData := bytes.TrimRight(parsed.ClientDataJSON, jsonWhitespace)
+		buffer = appendData(buffer, `,"type":"webAuthn","webauthnData":`,
+			slices.Concat(parsed.AuthenticatorData, clientData))
+		if whitespace := parsed.ClientDataJSON[len(clientData):]; len(whitespace) > 0 {
+			buffer = appendData(buffer, `,"webauthnDataSuffix":`, whitespace)
+		}
 	}
 	return append(buffer, '}'), nil
 }

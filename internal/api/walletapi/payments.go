@@ -95,7 +95,7 @@ func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	shown := newVisibility(call.Grant(), record.Payment)
-	return appendVisibleTransaction(make([]byte, 0, transactionBytes), &record, baseFee, shown)
+	return appendVisibleTransaction(make([]byte, 0, transactionBytes), &record, baseFee, shown, selectedByHash)
 }
 
 func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {

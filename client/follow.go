@@ -31,6 +31,9 @@ type FollowOptions struct {
 	Cursor string
 	// FromBlock is the first block. Block 1 is the first that can hold payments.
 	FromBlock uint64
+	// OpenPayments is for FollowPayments with a Cursor. It holds the last event of each payment that an earlier stream
+	// has left preconfirmed or provisional, so that this one can yield its void.
+	OpenPayments []Payment
 	// Provisional also follows the blocks of a solo producer, which a void may withdraw.
 	Provisional bool
 	// HeartbeatGap is the longest time between two heartbeats, from 500 ms, the default, to 30 s. A long one suits many
@@ -62,7 +65,7 @@ func (c *Client) FollowSequence(ctx context.Context, options FollowOptions) iter
 
 // FollowPayments is FollowSequence for the payments from or to addresses. It yields a Payment event
 // for each change of status. A Void event appears only if a gateway cannot name the voided payments. Those that
-// this stream has yielded precede it, with StatusVoid. For those of an earlier stream, the caller must apply the Void.
+// this stream has yielded, or that options.OpenPayments holds, precede it, with StatusVoid.
 func (c *Client) FollowPayments(ctx context.Context, addresses []common.Address, options FollowOptions) iter.Seq2[Event, error] {
 	return follower{
 		client: c, options: options, name: "payments", params: map[string]any{"addresses": addresses}, decode: decodeJSONEvent,
@@ -84,6 +87,9 @@ type follower struct {
 
 func (f follower) newIterator(ctx context.Context) iter.Seq2[Event, error] {
 	f.unsettled = unsettledPayments{}
+	for _, payment := range f.options.OpenPayments {
+		f.unsettled.applyEvent(&Event{Payment: &payment})
+	}
 	return func(yield func(Event, error) bool) {
 		if err := f.run(ctx, func(event Event) bool { return yield(event, nil) }); err != nil {
 			yield(Event{}, err)

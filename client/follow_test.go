@@ -198,3 +198,26 @@ func TestFollowerSendsItsHeartbeatGap(t *testing.T) {
 		require.ErrorContains(t, err, "heartbeatMilliseconds is 60000")
 	}
 }
+
+func TestRestartedFollowerYieldsTheVoidOfAnOpenPayment(t *testing.T) {
+	abandoned := network.NewBranch()
+	healthy := abandoned.Fork(abandoned.Head())
+	abandoned.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 5})
+	healthy.OpenSoloEpoch()
+	healthy.Seal()
+	addresses := []common.Address{allocation.DeriveDevnetAddress(1)}
+	firstURL, _ := startReaderGateway(t, abandoned)
+	var options client.FollowOptions
+	for event, err := range newClient(t, firstURL).FollowPayments(newContext(t), addresses, client.FollowOptions{FromBlock: 1}) {
+		require.NoError(t, err)
+		if event.Payment != nil {
+			options = client.FollowOptions{Cursor: event.Cursor, OpenPayments: []client.Payment{*event.Payment}}
+			break
+		}
+	}
+	secondURL, _ := startReaderGateway(t, healthy)
+	expected := options.OpenPayments[0]
+	expected.Status = client.StatusVoid
+	events := collectEvents(t, newClient(t, secondURL).FollowPayments(newContext(t), addresses, options), 1)
+	require.Equal(t, &expected, events[0].Payment)
+}

@@ -3,7 +3,7 @@ import { type Address, isAddress, numberToHex } from "viem";
 
 import { Connection, QueueFullError } from "./connection.js";
 import { createObjectDecoder, failDecoding, isRecord } from "./decode.js";
-import { decodeEvent, type PaymentsEvent } from "./events.js";
+import { decodeEvent, type PaymentEvent, type PaymentsEvent } from "./events.js";
 import { addToken, isUnauthorized, type TokenSource, UnauthorizedError } from "./token.js";
 import { UnsettledPayments } from "./unsettled.js";
 import { decodeInteger } from "./genesis.js";
@@ -35,6 +35,8 @@ export interface FollowOptions {
   addresses: readonly Address[];
   /** The cursor of the last event that was processed. It takes precedence over fromBlock. */
   cursor?: string | undefined;
+  /** With cursor: the last event of each payment that an earlier stream has left preconfirmed or provisional. */
+  openPayments?: readonly PaymentEvent[] | undefined;
   /** The first block. With neither cursor nor fromBlock, the stream starts at the tail. */
   fromBlock?: bigint | undefined;
   /**
@@ -186,6 +188,7 @@ export async function* followPayments(options: FollowOptions): AsyncGenerator<Pa
   /** The number of refusals of a token since the last event. One gateway may only lack a new key. */
   let refusalCount = 0;
   const unsettled = new UnsettledPayments();
+  for (const payment of options.openPayments ?? []) unsettled.applyEvent(payment);
   for (;;) {
     options.signal?.throwIfAborted();
     const url = urls[urlIndex % urls.length] as string;

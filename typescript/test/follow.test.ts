@@ -222,6 +222,18 @@ test("the void of a position becomes a void event for each payment that it cance
     if (event.type === "payment" && event.status === "void") voids.push([event.transactionIndex, event.cursor]);
   }
   assert.deepEqual(voids, [[3, "void 3"], [2, "void 3"], [1, "void 3"]]);
+
+  const firstRun = followPayments({ addresses, urls });
+  const stored = (await firstRun.next()).value;
+  await firstRun.return(undefined as never);
+  assert.ok(stored.type === "payment");
+  const openPayments = [{ ...stored, transactionIndex: 2 }];
+  const restartedVoids: number[] = [];
+  for await (const event of followPayments({ addresses, urls: urls.slice(1), cursor: stored.cursor, openPayments })) {
+    if (event.type === "void") break;
+    if (event.type === "payment") restartedVoids.push(event.transactionIndex);
+  }
+  assert.deepEqual(restartedVoids, [3, 2]);
 });
 
 test("an event that takes longer than the allowed lag still arrives", async (context) => {

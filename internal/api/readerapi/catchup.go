@@ -264,17 +264,27 @@ func (c *paymentCatchUp) visitFinalSlice(from position) (end uint32, err error) 
 }
 
 func (c *paymentCatchUp) visitFork(from position, found *fork) (position, error) {
-	if found.abandoned == nil && !from.Head.Solo {
-		voided, err := findVoidedPayments(c.catchUpStep.getEntries, from.Head.Block, c.current.Head().Block)
-		for index := len(voided) - 1; index >= 0 && err == nil; index-- {
-			after := from
-			after.Head.Count = voided[index].slot.Index
-			// The notice is the verdict, also if the payment has its old slot.
-			err = c.visitAbandonedPayment(from, after, voided[index].payment, 0)
-		}
-		if err != nil {
-			return from, err
-		}
+	if found.abandoned != nil {
+		// The gateway names all voids itself.
+		c.reader.openPayments = nil
+		return c.paymentVisitor.visitFork(from, found)
+	}
+	var voided []voidedPayment
+	var err error
+	if !from.Head.Solo {
+		voided, err = findVoidedPayments(c.catchUpStep.getEntries, from.Head.Block, c.current.Head().Block)
+	}
+	if err == nil {
+		err = c.voidOpenPayments(from, found.slot, voided)
+	}
+	for index := len(voided) - 1; index >= 0 && err == nil; index-- {
+		after := from
+		after.Head.Count = voided[index].slot.Index
+		// The notice is the verdict, also if the payment has its old slot.
+		err = c.visitAbandonedPayment(from, after, voided[index].payment, 0)
+	}
+	if err != nil {
+		return from, err
 	}
 	return c.paymentVisitor.visitFork(from, found)
 }

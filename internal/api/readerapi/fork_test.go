@@ -1,14 +1,13 @@
 package readerapi
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const soloBlockCount = 12
@@ -95,17 +94,26 @@ func TestGatewayThatNeverSawAPaymentNamesItsVoid(t *testing.T) {
 	t.Parallel()
 	abandoned := network.NewBranch()
 	solo := abandoned.Fork(abandoned.Head())
-	addBatch(abandoned, 1, 1)
+	// The voids fill several windows.
+	const paymentCount = 3000
+	for range paymentCount {
+		addBatch(abandoned, 1, 1)
+	}
 	reader := startGateway(t, abandoned, Limits{}).subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "fromBlock": 1})
-	reader.expect("payment 1/0 preconfirmed")
+	var openPayments []options
+	for range paymentCount {
+		received := reader.readEvent()
+		openPayments = append(openPayments,
+			options{"hash": received.Hash, "blockNumber": received.BlockNumber, "transactionIndex": received.TransactionIndex})
+	}
 	solo.OpenSoloEpoch()
 	solo.Seal()
-	next := startGateway(t, solo, Limits{}).subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "cursor": reader.cursor}).readEvent().String()
-	knownbug.ExpectFailure(t, "api-14", func() error {
-		if next == "void 1/0" {
-			return errors.New("the subscriber gets only the void of the position")
-		}
-		require.Equal(t, "payment 1/0 void", next)
-		return nil
-	})
+	resumed := startGateway(t, solo, Limits{}).subscribe(t, "/", "payments",
+		options{"addresses": getAddresses(1), "cursor": reader.cursor, "openPayments": openPayments})
+	for index := paymentCount - 1; index >= 0; index-- {
+		next := resumed.readEvent()
+		require.Equal(t, fmt.Sprintf("payment 1/%d void", index), next.String())
+		require.Equal(t, openPayments[index]["hash"], next.Hash)
+	}
+	resumed.expect("void 1/0")
 }

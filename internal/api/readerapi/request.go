@@ -34,10 +34,11 @@ type stream struct {
 
 // request holds the validated parameters of zanzibar_subscribe.
 type request struct {
-	stream    stream
-	cursor    *string
-	fromBlock *uint64
-	addresses addressSet
+	stream       stream
+	cursor       *string
+	fromBlock    *uint64
+	addresses    addressSet
+	openPayments []openPayment
 	// heartbeatGap is the longest time between two heartbeats.
 	heartbeatGap time.Duration
 }
@@ -86,10 +87,11 @@ func parseOptions(name, optionsJSON string, limits Limits) (*request, error) {
 		Addresses []chain.CheckedAddress `json:"addresses"`
 
 		HeartbeatMilliseconds *math.HexOrDecimal64 `json:"heartbeatMilliseconds"`
+		OpenPayments          []openPaymentJSON    `json:"openPayments"`
 	}
 	if optionsJSON != "" {
 		err := jsonrpc.ValidateOptions("options", gjson.Parse(optionsJSON),
-			"fromBlock", "cursor", "encoding", "addresses", "heartbeatMilliseconds")
+			"fromBlock", "cursor", "encoding", "addresses", "heartbeatMilliseconds", "openPayments")
 		if err != nil {
 			return nil, err
 		}
@@ -107,6 +109,14 @@ func parseOptions(name, optionsJSON string, limits Limits) (*request, error) {
 	}
 	if parsed.cursor != nil && parsed.fromBlock != nil {
 		return nil, newParamsError("give either cursor or fromBlock, not both")
+	}
+	if len(options.OpenPayments) > 0 && (name != "payments" || parsed.cursor == nil) {
+		return nil, newParamsError(`openPayments is an option of "payments" with a cursor`)
+	}
+	var err error
+	parsed.openPayments, err = parseOpenPayments(options.OpenPayments)
+	if err != nil {
+		return nil, err
 	}
 	isJSON := options.Encoding == "" || options.Encoding == "json"
 	switch {

@@ -101,7 +101,7 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	feed := s.feeds[request.stream]
-	releaseAddresses, err := call.Acquire(s.addresses, len(request.addresses))
+	releaseAddresses, err := call.Acquire(s.addresses, len(request.addresses)+len(request.openPayments))
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type subscriber struct {
 	nextSliceAt time.Time
 	// cachedEventEnd is the position after the last event from the cache of final blocks. It has the same owner.
 	cachedEventEnd position
+	// openPayments holds those of the request whose void may still be due. It has the same owner.
+	openPayments []openPayment
 
 	// The feed's mutex guards these.
 	memberIndex  int
@@ -49,7 +51,7 @@ func newSubscriber(
 ) *subscriber {
 	reader := &subscriber{
 		feed: feed, subscription: subscription, addresses: request.addresses, at: start, anchor: anchor,
-		heartbeatGap: roundHeartbeatGap(request.heartbeatGap), memberIndex: notMember,
+		heartbeatGap: roundHeartbeatGap(request.heartbeatGap), memberIndex: notMember, openPayments: request.openPayments,
 		needsCheckpoint: request.heartbeatGap > minHeartbeatGap && !request.isFromTail(),
 	}
 	reader.unindexed = slices.Collect(maps.Keys(request.addresses))

@@ -96,7 +96,7 @@ func (e *Envelope) buildContent() (*envelope.Envelope, error) {
 	}
 	for index, call := range e.Calls {
 		value := cmp.Or(call.Value, new(big.Int))
-		if err := cmp.Or(call.err, checkAmount(value)); err != nil {
+		if err := cmp.Or(call.err, checkAmount(value), chain.ValidateReceiver(call.To)); err != nil {
 			return nil, fmt.Errorf("call %d: %w", index, err)
 		}
 		content.Calls[index] = envelope.Call{To: call.To, Input: slices.Clone(call.Input)}

@@ -99,7 +99,8 @@ func (c *Client) fetchProvenPayment(
 		if err != nil {
 			return nil, nil, err
 		}
-		if err := c.refreshExpiredChanges(ctx, verifier); err != nil {
+		blockNumber := uint64(paymentProof.GetClaim().BlockNumber)
+		if err := c.RefreshConfigChangesForBlock(ctx, verifier, blockNumber); err != nil {
 			return nil, nil, err
 		}
 		if err := verifier.VerifyPaymentProof(paymentProof, hash); err != nil {

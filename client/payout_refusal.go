@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
@@ -43,6 +44,11 @@ func (p *payoutState) markRefused(refusal error) {
 
 // checkReceivers marks the unsigned payouts that an estimate refuses. It checks each once.
 func (r *payoutRun) checkReceivers(ctx context.Context) error {
+	for _, payout := range r.selectPayouts((*payoutState).needsSignature) {
+		if err := chain.ValidateReceiver(payout.transfer.To); err != nil {
+			payout.markRefused(err)
+		}
+	}
 	unchecked := r.selectPayouts(func(payout *payoutState) bool { return payout.needsSignature() && !payout.isChecked })
 	if len(unchecked) == 0 {
 		return nil

@@ -158,3 +158,15 @@ func TestRejectedPayoutsAreSignedAgainInOneRound(t *testing.T) {
 	p.finishAndRequirePaidOnce()
 	require.Equal(t, len(p.payouts), refusalCount)
 }
+
+func TestForgottenReceiverIsNeverPaid(t *testing.T) {
+	t.Parallel()
+	p := newPayroll(t, 2)
+	p.payouts[1].To = common.Address{}
+	p.requireOnlyRefused(1)
+	connection, wallet := newWallet(t, 0, p.url)
+	_, err := wallet.Submit(newContext(t), client.Transfer{Value: common.Big1})
+	require.ErrorContains(t, err, "zero address")
+	_, err = connection.SignEnvelope(newContext(t), newRemoteSigner(0), client.Envelope{Calls: []client.Call{{Value: common.Big1}}})
+	require.ErrorContains(t, err, "zero address")
+}

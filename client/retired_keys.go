@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
 )
@@ -29,7 +31,7 @@ const (
 	changeListLifetimeBlocks = chain.MinNoticeBlockCount / 2
 )
 
-// ErrNoConfigChanges means that no gateway sent a valid list of configuration changes, as none does without a quorum.
+// ErrNoConfigChanges means that no gateway sent a valid list of configuration changes.
 var ErrNoConfigChanges = errors.New("no gateway sent its configuration changes, so retired keys cannot be ruled out")
 
 // LoadVerifier is NewVerifier for the genesis file at genesisPath. It also learns the configuration changes in the
@@ -56,13 +58,37 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 	return verifier, nil
 }
 
-// RefreshConfigChanges gives verifier the configuration changes that up to three gateways report within 2 s.
-// ProvePayment and VerifyPayment call it, and return its error. That is ErrNoConfigChanges if none answers for 3 s, and
-// ErrInvalidConfigChange if two signed lists conflict, which suggests that retired producer keys were stolen.
+// RefreshConfigChanges gives verifier the configuration changes that up to three gateways report within 2 s. It fails
+// with ErrNoConfigChanges if none answers for 3 s, and with ErrInvalidConfigChange if two signed lists conflict, which
+// suggests that retired producer keys were stolen.
 func (c *Client) RefreshConfigChanges(ctx context.Context, verifier *Verifier) error {
+	return c.refreshChanges(ctx, verifier, chain.NewestBlock)
+}
+
+// RefreshConfigChangesForBlock is RefreshConfigChanges for the proofs up to blockNumber. It reuses a list that no new
+// change can have outdated, and needs no quorum if that block is final. ProvePayment and VerifyPayment call it.
+func (c *Client) RefreshConfigChangesForBlock(ctx context.Context, verifier *Verifier, blockNumber uint64) error {
+	refreshTime := verifier.refreshTime.Load()
+	if refreshTime != nil && time.Since(*refreshTime) < changeListLifetimeBlocks*verifier.genesis.Interval() {
+		return nil
+	}
+	return c.refreshChanges(ctx, verifier, blockNumber)
+}
+
+func (c *Client) refreshChanges(ctx context.Context, verifier *Verifier, blockNumber uint64) error {
 	deadline := time.Now().Add(changeRetryTimeout)
 	for failureCount := 0; ; failureCount++ {
+		startTime := time.Now()
 		err := c.sampleConfigChanges(ctx, verifier)
+		if err == nil {
+			verifier.refreshTime.Store(&startTime)
+		}
+		if errors.Is(err, ErrNoConfigChanges) && blockNumber != chain.NewestBlock {
+			blockError := c.sampleConfigChanges(ctx, verifier, hexutil.Uint64(blockNumber))
+			if !errors.Is(blockError, ErrNoConfigChanges) {
+				return blockError
+			}
+		}
 		if !errors.Is(err, ErrNoConfigChanges) || time.Now().After(deadline) {
 			return err
 		}
@@ -72,7 +98,7 @@ func (c *Client) RefreshConfigChanges(ctx context.Context, verifier *Verifier) e
 	}
 }
 
-func (c *Client) sampleConfigChanges(ctx context.Context, verifier *Verifier) error {
+func (c *Client) sampleConfigChanges(ctx context.Context, verifier *Verifier, params ...any) error {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, changeSampleTimeout)
 	defer cancel()
@@ -83,7 +109,7 @@ func (c *Client) sampleConfigChanges(ctx context.Context, verifier *Verifier) er
 	answers := make(chan answer, changeSampleCount)
 	for _, target := range c.selectChangeSources() {
 		go func() {
-			changes, err := target.fetchChanges(ctx, verifier.genesis, startTime.Add(changeSampleTimeout))
+			changes, err := target.fetchChanges(ctx, verifier.genesis, startTime.Add(changeSampleTimeout), params)
 			answers <- answer{changes, err}
 		}()
 	}
@@ -99,17 +125,7 @@ func (c *Client) sampleConfigChanges(ctx context.Context, verifier *Verifier) er
 	if len(failures) == changeSampleCount {
 		return fmt.Errorf("%w: %s", ErrNoConfigChanges, failures[0].Error())
 	}
-	verifier.refreshTime.Store(&startTime)
 	return nil
-}
-
-// refreshExpiredChanges is RefreshConfigChanges, unless verifier has a list that no new change can have outdated.
-func (c *Client) refreshExpiredChanges(ctx context.Context, verifier *Verifier) error {
-	refreshTime := verifier.refreshTime.Load()
-	if refreshTime != nil && time.Since(*refreshTime) < changeListLifetimeBlocks*verifier.genesis.Interval() {
-		return nil
-	}
-	return c.RefreshConfigChanges(ctx, verifier)
 }
 
 // selectChangeSources returns changeSampleCount gateways: the current one and those after it that have no penalty,
@@ -122,9 +138,11 @@ func (c *Client) selectChangeSources() []*gateway {
 }
 
 // fetchChanges fails unless the gateway sends a valid list. It penalizes a gateway that is silent at deadline.
-func (g *gateway) fetchChanges(ctx context.Context, genesis *chain.Genesis, deadline time.Time) ([]ConfigChange, error) {
+func (g *gateway) fetchChanges(
+	ctx context.Context, genesis *chain.Genesis, deadline time.Time, params []any,
+) ([]ConfigChange, error) {
 	var changes []ConfigChange
-	if err := g.rpc.CallContext(ctx, &changes, "zanzibar_getConfigChanges"); err != nil {
+	if err := g.rpc.CallContext(ctx, &changes, "zanzibar_getConfigChanges", params...); err != nil {
 		now := time.Now()
 		if !now.Before(deadline) {
 			g.timeoutTime.Store(&now)

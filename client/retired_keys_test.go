@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -87,4 +88,17 @@ func TestProvePaymentRefusesWithoutTheListOfChanges(t *testing.T) {
 	connection := newClient(t, startGatewayWithChanges(t, `"withheld"`, forged))
 	_, _, err := connection.ProvePayment(newContext(t), verifier, hash)
 	require.ErrorIs(t, err, client.ErrNoConfigChanges)
+}
+
+func TestFinalBlockGetsItsListOfChangesWithoutAQuorum(t *testing.T) {
+	verifier, steps := readScenario(t, "a replaced broker key acknowledges nothing")
+	url := startServer(t, newCallHandler(func(call json.RawMessage) json.RawMessage {
+		if gjson.GetBytes(call, "params.0").Str != "0x7" {
+			return refuseCall(call, "null")
+		}
+		const format = `{"jsonrpc":"2.0","id":%s,"result":%s}`
+		return fmt.Appendf(nil, format, gjson.GetBytes(call, "id").Raw, steps[0].Get("configChanges").Raw)
+	}))
+	require.NoError(t, newClient(t, url).RefreshConfigChangesForBlock(newContext(t), verifier, 7))
+	require.NotEmpty(t, verifier.GetConfigChanges())
 }

@@ -185,6 +185,9 @@ func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment
 	if err := transfer.validate(); err != nil {
 		return nil, err
 	}
+	if err := chain.ValidateReceiver(transfer.To); err != nil {
+		return nil, fmt.Errorf("transfer.To: %w", err)
+	}
 	select {
 	case w.slots <- struct{}{}:
 	case <-w.ctx.Done():

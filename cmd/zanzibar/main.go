@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand())
 	}
 	applyDecimalFlags(root)
+	applyNonEmptyFlags(root)
 	return root
 }
 

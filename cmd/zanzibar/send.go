@@ -83,7 +83,11 @@ func (f *sendFlags) send(command *cobra.Command) error {
 		}
 		var calls []client.Call
 		for _, transfer := range transfers {
-			fmt.Fprintf(p.output, "Paying %s from %s to %s\n", transfer.Value, sender, transfer.To)
+			amount := transfer.Value.String()
+			if asset != client.NativeAsset {
+				amount += " of asset " + asset.Hex()
+			}
+			fmt.Fprintf(p.output, "Paying %s from %s to %s\n", amount, sender, transfer.To)
 			calls = append(calls, client.NewTransferCall(asset, transfer.To, transfer.Value, transfer.Memo))
 		}
 		// A plain transfer also works on a chain that has not activated the payment types.

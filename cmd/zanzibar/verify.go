@@ -24,6 +24,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -119,7 +120,7 @@ func (f *verifyFlags) verifyProof(command *cobra.Command, argument string) (err 
 	if err != nil {
 		return err
 	}
-	verifier, sources, err := f.loadVerifier(ctx, cluster, command.ErrOrStderr())
+	verifier, sources, err := f.loadVerifier(ctx, cluster, uint64(paymentProof.GetClaim().BlockNumber), command.ErrOrStderr())
 	if err != nil {
 		return err
 	}
@@ -227,6 +228,9 @@ func readProof(path string, standardInput io.Reader) (*proof.PaymentProof, error
 		readContents = func() ([]byte, error) { return io.ReadAll(standardInput) }
 	}
 	contents, err := readContents()
+	if err == nil {
+		contents, err = textfile.ConvertToUTF8(contents)
+	}
 	if err != nil {
 		return nil, err
 	}

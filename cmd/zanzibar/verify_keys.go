@@ -28,7 +28,7 @@ func getPublishedChangesPath(genesisPath string) string {
 
 // loadVerifier returns a verifier with all changes in reach, and names their sources. cluster is nil offline.
 func (f *verifyFlags) loadVerifier(
-	ctx context.Context, cluster *client.Client, warnings io.Writer,
+	ctx context.Context, cluster *client.Client, blockNumber uint64, warnings io.Writer,
 ) (verifier *client.Verifier, sources []string, err error) {
 	genesisPath := f.target.getGenesisPath(f.genesisPath)
 	if verifier, err = client.LoadVerifier(genesisPath); err != nil {
@@ -51,7 +51,8 @@ func (f *verifyFlags) loadVerifier(
 	if cluster == nil {
 		return verifier, sources, nil
 	}
-	if err := cluster.RefreshConfigChanges(ctx, verifier); errors.Is(err, client.ErrNoConfigChanges) {
+	err = cluster.RefreshConfigChangesForBlock(ctx, verifier, blockNumber)
+	if errors.Is(err, client.ErrNoConfigChanges) {
 		return nil, nil, fmt.Errorf("%w; try again, or check a proof file offline, with a current %s", err, publishedPath)
 	} else if err != nil {
 		return nil, nil, err

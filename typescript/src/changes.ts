@@ -1,7 +1,7 @@
 // Configuration changes: the hash-linked list by which a majority of the producers replace a key or another setting.
 // docs/verification.md specifies it.
 import { ed25519 } from "@noble/curves/ed25519";
-import { type Client, type Hash, sha256, size, stringToHex, toRlp } from "viem";
+import { type Client, type Hash, type Hex, numberToHex, sha256, size, stringToHex, toRlp } from "viem";
 
 import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeString,
@@ -47,7 +47,7 @@ export class InvalidConfigChangeError extends Error {
   override readonly name = "InvalidConfigChangeError";
 }
 
-/** Reports that no gateway sent a valid list of changes, as none does without a quorum. Try again later. */
+/** Reports that no gateway sent a valid list of changes. Try again later. */
 export class NoConfigChangesError extends Error {
   override readonly name = "NoConfigChangesError";
 }
@@ -181,7 +181,7 @@ export function getConfigChanges(genesis: Genesis): unknown[] {
   return (learnedChanges.get(genesis) ?? []).map(({ json }): unknown => JSON.parse(json));
 }
 
-type ChangesMethod = { Method: "zanzibar_getConfigChanges"; Parameters: []; ReturnType: unknown };
+type ChangesMethod = { Method: "zanzibar_getConfigChanges"; Parameters: [] | [Hex]; ReturnType: unknown };
 
 type Requester = Pick<Client, "request">;
 
@@ -192,12 +192,16 @@ function listChangeSources(client: Requester): Requester[] {
 }
 
 /** Returns the lists that arrive in time, and that the genesis alone shows to be valid, and the first failure. */
-async function sampleChanges(client: Requester, genesis: Genesis): Promise<{ lists: unknown[]; failure: unknown }> {
+async function sampleChanges(
+  client: Requester,
+  genesis: Genesis,
+  params: ChangesMethod["Parameters"],
+): Promise<{ lists: unknown[]; failure: unknown }> {
   const lists: unknown[] = [];
   let failure: unknown;
   const requests = listChangeSources(client).map(async (source) => {
     try {
-      const call = { method: "zanzibar_getConfigChanges", params: [] as [] } as const;
+      const call = { method: "zanzibar_getConfigChanges", params } as const;
       const list = await source.request<ChangesMethod>(call, { retryCount: 0 });
       learnConfigChanges({ ...genesis }, list);
       lists.push(list);
@@ -214,10 +218,12 @@ async function sampleChanges(client: Requester, genesis: Genesis): Promise<{ lis
 
 /**
  * Fetches the chain's changes from up to three gateways of a viem client, and passes them to learnConfigChanges. One
- * honest gateway suffices. It throws if none sends a valid list within 2 s, or if two signed lists conflict.
+ * honest gateway suffices. It throws if none sends a valid list within 2 s, or if two signed lists conflict. With the
+ * blockNumber of a final block it needs no quorum, and may miss the changes after that block.
  */
-export async function fetchConfigChanges(client: Requester, genesis: Genesis): Promise<void> {
-  const { lists, failure } = await sampleChanges(client, genesis);
+export async function fetchConfigChanges(client: Requester, genesis: Genesis, blockNumber?: bigint): Promise<void> {
+  const params: ChangesMethod["Parameters"] = blockNumber === undefined ? [] : [numberToHex(blockNumber)];
+  const { lists, failure } = await sampleChanges(client, genesis, params);
   if (lists.length === 0) {
     const reason = failure instanceof Error ? failure.message : `no answer within ${changeSampleTimeoutMilliseconds} ms`;
     const message = `no gateway sent its configuration changes, so retired keys cannot be ruled out: ${reason}`;
@@ -229,20 +235,25 @@ export async function fetchConfigChanges(client: Requester, genesis: Genesis): P
 /** When the last refreshConfigChanges that got a list started, for each result of parseGenesis. */
 const refreshTimes = new WeakMap<Genesis, number>();
 
-/** Is fetchConfigChanges with retries, unless the list is recent. */
-export async function refreshConfigChanges(client: Requester, genesis: Genesis): Promise<void> {
+/** Is fetchConfigChanges for the proofs up to blockNumber, with retries, unless the list is recent. */
+export async function refreshConfigChanges(client: Requester, genesis: Genesis, blockNumber: bigint): Promise<void> {
   const deadline = performance.now() + changeRetryTimeoutMilliseconds;
+  const catchMissingList = (error: unknown): NoConfigChangesError => {
+    if (error instanceof NoConfigChangesError) return error;
+    throw error;
+  };
   for (;;) {
     const startTime = performance.now();
     if (startTime - (refreshTimes.get(genesis) ?? -Infinity) < changeListLifetimeMilliseconds) return;
-    try {
-      await fetchConfigChanges(client, genesis);
+    const failure = await fetchConfigChanges(client, genesis).catch(catchMissingList);
+    if (!failure) {
       refreshTimes.set(genesis, startTime);
       return;
-    } catch (error) {
-      if (!(error instanceof NoConfigChangesError) || performance.now() >= deadline) throw error;
-      const delayMilliseconds = changeRetryDelayMilliseconds + getRetryAfterMilliseconds(error.cause);
-      await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
     }
+    const blockFailure = await fetchConfigChanges(client, genesis, blockNumber).catch(catchMissingList);
+    if (!blockFailure) return;
+    if (performance.now() >= deadline) throw failure;
+    const delayMilliseconds = changeRetryDelayMilliseconds + getRetryAfterMilliseconds(failure.cause);
+    await new Promise((resolve) => setTimeout(resolve, delayMilliseconds));
   }
 }

@@ -36,7 +36,7 @@ export interface ProvenPayment extends Omit<ProvenPosition, "transfers">, Paymen
 /** Verifies, offline, that proof proves the signed transaction rawTransaction. Throws InvalidProofError otherwise. */
 export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransaction: Hex): Promise<ProvenPayment> {
   if (!isHex(rawTransaction) || rawTransaction.length % 2 !== 0) throw new InvalidProofError("rawTransaction is not whole bytes in hex");
-  const hash = rawTransaction === "0x" ? readClaimedHash(proof) : keccak256(rawTransaction);
+  const hash = rawTransaction === "0x" ? readClaim(proof).transactionHash : keccak256(rawTransaction);
   const verified = rawTransaction === "0x"
     ? verifyProof(genesis, proof, hash)
     : settleMemo(verifyCommitments(genesis, proof, hash), findMemos(rawTransaction)?.signed);
@@ -64,15 +64,15 @@ function describeProvenTransfers({ transfers = [], ...position }: ProvenPosition
   return { ...position, ...content, from, proof, rawTransaction };
 }
 
-function readClaimedHash(proof: unknown): Hash {
+function readClaim(proof: unknown): { transactionHash: Hash; blockNumber: bigint } {
   try {
-    return decodeClaim(typeof proof === "string" ? JSON.parse(proof.trim()) : proof, "proof").transactionHash;
+    return decodeClaim(typeof proof === "string" ? JSON.parse(proof.trim()) : proof, "proof");
   } catch (cause) {
     throw new InvalidProofError(`invalid proof: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
   }
 }
 
-const decodeClaim = createObjectDecoder({ transactionHash: decodeHash });
+const decodeClaim = createObjectDecoder({ transactionHash: decodeHash, blockNumber: decodeUint64 });
 
 type ProofMethod = {
   Method: "zanzibar_getPaymentProof" | "eth_getRawTransactionByHash" | "eth_getTransactionByHash" | "zanzibar_getTransactionStatus";
@@ -96,12 +96,13 @@ export async function provePayment(client: Pick<Client, "request">, genesis: Gen
   const request = (method: ProofMethod["Method"]) => requestOnClient<ProofMethod>({ method, params: [hash] });
   const startTime = performance.now();
   let proof: unknown = null;
+  const refreshChanges = async () => refreshConfigChanges(client, genesis, readClaim(proof).blockNumber);
   let baseline: { finalHeight: bigint; time: number } | undefined;
   for (; performance.now() - startTime < proofTimeoutMilliseconds; await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds))) {
     // The proof comes first, because a node may wait for the payment to be confirmed before it answers.
     proof ??= await request("zanzibar_getPaymentProof");
     if (isRecord(proof) && proof.transfers !== undefined) {
-      await refreshConfigChanges(client, genesis);
+      await refreshChanges();
       const payment = await verifyPayment(genesis, proof, "0x");
       if (payment.hash !== hash.toLowerCase()) {
         throw new InvalidProofError(`the node sent the proof of ${payment.hash}, expected ${hash}`);
@@ -115,7 +116,7 @@ export async function provePayment(client: Pick<Client, "request">, genesis: Gen
     }
     const [rawTransaction] = proof === null
       ? [null]
-      : await Promise.all([request("eth_getRawTransactionByHash"), refreshConfigChanges(client, genesis)]);
+      : await Promise.all([request("eth_getRawTransactionByHash"), refreshChanges()]);
     if (rawTransaction !== null) {
       if (!isHex(rawTransaction) || keccak256(rawTransaction) !== hash.toLowerCase()) {
         throw new InvalidProofError(`the node did not send the transaction with hash ${hash}`);

@@ -10,6 +10,7 @@ import {
   type TransactionReceipt,
   type TransactionSerializable,
   type Transport,
+  zeroAddress,
 } from "viem";
 import { prepareTransactionRequest, sendRawTransactionSync } from "viem/actions";
 import { Transaction } from "viem/tempo";
@@ -78,6 +79,7 @@ export async function sendPayment(
   if (chain.serializers?.transaction === undefined && envelopeFields.some((name) => name in payment)) {
     throw new TypeError("the client's chain would drop calls, validBefore and the like: use defineZanzibarChain");
   }
+  if ("to" in payment && payment.to === zeroAddress) throw new TypeError("to is the zero address, which nobody owns");
   if (payment.nonceKey === "expiring" || (payment.feePayer && payment.nonceKey === undefined)) {
     payment.validBefore ??= Math.max(Math.floor(Date.now() / 1000), payment.validAfter ?? 0) + defaultValiditySeconds;
   }

@@ -120,3 +120,27 @@ test("a payment that names two orders pays each only its own transfers", () => {
   const payment = { transfers: [createTransfer(95n, "0x0a"), createTransfer(0n, "0x0b")] };
   assert.deepEqual((["0x0a", "0x0b", undefined] as const).map((memo) => computeReceived(payment, to, asset, memo)), [95n, 0n, 95n]);
 });
+
+test("concurrent payments that are valid for an hour get the account's nonces", async () => {
+  const ledger = new Ledger();
+  const wallet = ledger.createWallet(true);
+  const validBefore = Math.floor(Date.now() / 1000) + 3600;
+  const nonceKeys: unknown[] = [];
+  const onSigned = (bytes: Hex) => nonceKeys.push(Transaction.deserialize(bytes as `0x76${string}`).nonceKey ?? 0n);
+  await Promise.all([1n, 2n].map((value) => sendPayment(wallet, { to, value, validBefore, onSigned, timeoutMilliseconds })));
+  assert.deepEqual(nonceKeys, [0n, 0n]);
+  await assert.rejects(sendPayment(wallet, { to, value: 1n, validBefore, nonceKey: "expiring" }), /at most 300 s ahead/);
+});
+
+test("an envelope without a valid receiver is not signed", async () => {
+  const ledger = new Ledger();
+  const mistyped = "0x52908400098527886E0F7030069857D2E4169Ee7";
+  for (const fields of [
+    { to: undefined }, { to: null }, { to: "" }, { to: pad("0x00", { size: 20 }) }, { calls: [{ to: mistyped }] },
+    { calls: [{}] }, { to, calls: [{ to }] },
+  ]) {
+    const payment = sendPayment(ledger.createWallet(false), { nonceKey: 5n, ...fields } as never);
+    await assert.rejects(payment, TypeError, JSON.stringify(fields));
+  }
+  assert.equal(ledger.executed.size, 0);
+});

@@ -95,13 +95,26 @@ func (a *api) getCoinbase(*jsonrpc.Call) ([]byte, error) {
 }
 
 // getConfigChanges returns the final changes, from a view that holds every change that any node has reported as final.
+// With a block number, any view in which that block is final suffices, so its proofs can be checked without a quorum.
 func (a *api) getConfigChanges(call *jsonrpc.Call) ([]byte, error) {
-	if err := call.ParseParams(0); err != nil {
+	var value gjson.Result
+	if err := call.ParseParams(0, &value); err != nil {
 		return nil, err
 	}
-	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
-	if err != nil {
-		return nil, err
+	blockNumber := uint64(chain.NewestBlock)
+	var err error
+	if value.Type != gjson.Null {
+		blockNumber, err = hexutil.DecodeUint64(value.Str)
+		if err != nil {
+			return nil, newParamError("blockNumber", "a quantity in hex")
+		}
+	}
+	view, _ := a.backend.GetView()
+	if view == nil || view.Final.Block < blockNumber {
+		view, err = a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
+		if err != nil {
+			return nil, err
+		}
 	}
 	changes := view.GetFinalSchedule(a.genesis).Changes
 	if len(changes) == 0 {

@@ -170,4 +170,7 @@ func TestListingAtProvisionalNeedsAQuorumToReachTheHead(t *testing.T) {
 		require.ErrorContains(t, err, "stale", order)
 	}
 	require.ErrorContains(t, node.dial("/provisional").Call(new(any), "zanzibar_getConfigChanges"), "stale")
+	// The list for a block that is final here needs no quorum.
+	require.NoError(t, node.dial("/").Call(new(any), "zanzibar_getConfigChanges", "0x1"))
+	require.ErrorContains(t, node.dial("/").Call(new(any), "zanzibar_getConfigChanges", "0x2"), "stale")
 }

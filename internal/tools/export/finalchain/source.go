@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,9 +32,6 @@ const (
 	// stallTimeout is the time without a new final block after which the next node is asked.
 	stallTimeout = 3 * time.Second
 	retryDelay   = 200 * time.Millisecond
-
-	// changeListLifetimeBlocks is below the notice of a change, so a list is refreshed before a new change takes effect.
-	changeListLifetimeBlocks = chain.MinNoticeBlockCount / 2
 
 	// callTimeout bounds one call with its failovers. It allows for a block of chain.MaxBlockByteLimit at 5 MB/s.
 	callTimeout     = 2 * time.Minute
@@ -99,8 +95,8 @@ type Source struct {
 	// cache holds final blocks by the hash of their parent.
 	cache *bytecache.Cache[common.Hash, *chain.Block]
 	reads singleflight.Group
-	// changeListTime is the start of the last refreshConfigChanges that succeeded, or nil.
-	changeListTime atomic.Pointer[time.Time]
+	// sampledChanges holds what the nodes have reported, and when.
+	sampledChanges *client.Verifier
 
 	mu struct {
 		sync.Mutex
@@ -116,8 +112,17 @@ func NewSource(options Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
+	genesisJSON, err := json.Marshal(options.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	sampledChanges, err := client.NewVerifier(genesisJSON)
+	if err != nil {
+		return nil, err
+	}
 	source := &Source{
-		options: options, verifier: verifier, cache: bytecache.New[common.Hash, *chain.Block](options.CacheBytes),
+		options: options, verifier: verifier, sampledChanges: sampledChanges,
+		cache: bytecache.New[common.Hash, *chain.Block](options.CacheBytes),
 	}
 	source.mu.nodes, err = source.newClient(0)
 	return source, err
@@ -202,28 +207,11 @@ func (s *Source) retry(ctx context.Context, attempt func(*client.Client) error) 
 
 // refreshConfigChanges precedes each check of a signature, because blocks that are forged with retired keys omit the
 // change that retired them. It fails unless a node sends the list, or has done so recently.
-func (s *Source) refreshConfigChanges(ctx context.Context, nodes *client.Client) error {
-	startTime := time.Now()
-	listTime := s.changeListTime.Load()
-	if listTime != nil && startTime.Sub(*listTime) < changeListLifetimeBlocks*s.options.Genesis.Interval() {
-		return nil
-	}
-	genesisJSON, err := json.Marshal(s.options.Genesis)
-	if err != nil {
+func (s *Source) refreshConfigChanges(ctx context.Context, nodes *client.Client, lastBlock uint64) error {
+	if err := nodes.RefreshConfigChangesForBlock(ctx, s.sampledChanges, lastBlock); err != nil {
 		return err
 	}
-	sampled, err := client.NewVerifier(genesisJSON)
-	if err != nil {
-		return err
-	}
-	if err := nodes.RefreshConfigChanges(ctx, sampled); err != nil {
-		return err
-	}
-	if err := s.LearnConfigChanges(sampled.GetConfigChanges()); err != nil {
-		return err
-	}
-	s.changeListTime.Store(&startTime)
-	return nil
+	return s.LearnConfigChanges(s.sampledChanges.GetConfigChanges())
 }
 
 // ReadBlocks waits for at least one final block after the given one, and returns consecutive blocks with decoded

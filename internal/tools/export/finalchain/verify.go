@@ -31,7 +31,7 @@ func (s *Source) fetchNextRun(ctx context.Context, nodes *client.Client, after P
 	if err != nil {
 		return nil, err
 	}
-	if err := s.refreshConfigChanges(ctx, nodes); err != nil {
+	if err := s.refreshConfigChanges(ctx, nodes, blocks[len(blocks)-1].Number()); err != nil {
 		return nil, err
 	}
 	for index, block := range blocks {
@@ -155,7 +155,7 @@ func (s *Source) fetchFinalSeal(ctx context.Context, nodes *client.Client, numbe
 	if err != nil {
 		return nil, err
 	}
-	if err := s.refreshConfigChanges(ctx, nodes); err != nil {
+	if err := s.refreshConfigChanges(ctx, nodes, number); err != nil {
 		return nil, err
 	}
 	if err := s.verifyBlock(block); err != nil {

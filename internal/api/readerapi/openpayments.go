@@ -57,8 +57,8 @@ func (c *paymentCatchUp) voidOpenPayments(from position, start chain.Slot, named
 		if open.slot.Compare(from.Head.getEnd()) < 0 && !isNamed[open.hash] {
 			payload := newJSONEvent("payment", 0).addBytes("hash", open.hash[:]).addString("status", statusVoid).
 				addQuantity("blockNumber", open.slot.Block).addQuantity("transactionIndex", uint64(open.slot.Index)).
-				finish(c.paymentVisitor.cursors.formatCursor(from))
-			if err := c.paymentVisitor.emit(event{payload: payload, after: from}); err != nil {
+				finish(c.cursors.formatCursor(from))
+			if err := c.emit(event{payload: payload, after: from}); err != nil {
 				return err
 			}
 		}

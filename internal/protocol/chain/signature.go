@@ -24,6 +24,9 @@ const (
 	DomainKeyAttestation
 )
 
+// DomainStoredIndex is that of the digests of an index file in the object storage. No message or proof has it.
+const DomainStoredIndex Domain = 64
+
 // Signer signs the statements of one node.
 type Signer interface {
 	// Sign uses the key that the node has for block.

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -76,6 +77,10 @@ type coldHistory struct {
 	storedAt                     map[uint64]time.Time
 	savedAt                      time.Time
 	comparedMemory, uploadMemory *semaphore.Weighted
+	// verifyingSince is when verifyExpiredBlocks last had nothing left to do, or nil if it has nothing now.
+	verifyingSince atomic.Pointer[time.Time]
+	// yieldingLookups paces the index requests of the lookups while the uploads are behind.
+	yieldingLookups *rate.Limiter
 	// copiedProofsFloor belongs to checkExpiredProofsAreUploaded.
 	copiedProofsFloor uint64
 
@@ -91,12 +96,18 @@ type coldHistory struct {
 
 	// coldIndex is nil until its files have been read.
 	coldIndex atomic.Pointer[history.Index]
+	// indexFiles and filters are set before coldIndex.
+	indexFiles *coldstore.IndexStorage
+	filters    *history.KeyFilters
+	// unsigned is described at coldstore.IndexOptions. indexed holds every block of which this release has had a file.
+	unsigned, indexed blockSet
 	// absent holds the expired blocks without an index that neither a storage nor a peer can supply.
 	absent blockSet
 	// unlinked holds the blocks whose objects nothing shows to be of this chain, because a later one is lost.
 	unlinked blockSet
-	// unlinkedResetAt belongs to indexStoredBlocks.
-	unlinkedResetAt time.Time
+	// These belong to indexStoredBlocks.
+	listedDamageCount uint64
+	unlinkedResetAt   time.Time
 	// linked holds, by generation, the blocks of that generation which are known to be of this chain. Two final blocks
 	// differ only if their generations do.
 	linked struct {
@@ -112,8 +123,9 @@ func newColdHistory(store *Store) *coldHistory {
 	cold := &coldHistory{
 		Store: store, storage: store.options.Storage, storedAt: map[uint64]time.Time{},
 		comparedMemory: semaphore.NewWeighted(maxComparedBytes), cache: newColdCache(),
-		uploadMemory: semaphore.NewWeighted(maxComparedBytes),
-		finalSeals:   lru.NewCache[common.Hash, struct{}](cachedFinalSealCount),
+		yieldingLookups: rate.NewLimiter(yieldingRequestsPerSecond, yieldingRequestsPerSecond),
+		uploadMemory:    semaphore.NewWeighted(maxComparedBytes),
+		finalSeals:      lru.NewCache[common.Hash, struct{}](cachedFinalSealCount),
 	}
 	cold.linked.byGeneration = map[uint64]history.Coverage{}
 	cold.ctx, cold.cancel = context.WithCancel(context.Background())
@@ -131,13 +143,15 @@ func (c *coldHistory) getProgress() history.StorageProgress {
 }
 
 func (c *coldHistory) saveProgress() error {
-	// The record keeps what the manifest has of an earlier URL.
+	// The record keeps what the manifest has of an earlier URL, and must not lag behind its index.
+	indexed := c.getIndexedCoverage()
+	c.indexed.add(indexed)
 	if err := c.saveRecord(); err != nil {
 		return err
 	}
 	return c.manifest.Update(func(manifest *history.Manifest) {
 		manifest.Storage = history.StorageProgress{
-			ID: c.storage.GetID(), Checked: c.checked.get(), Indexed: c.getIndexedCoverage(),
+			ID: c.storage.GetID(), Checked: c.checked.get(), Indexed: indexed,
 		}
 	})
 }
@@ -147,7 +161,10 @@ func (c *coldHistory) listTasks() map[string]func(context.Context) error {
 		"upload": c.uploadNewBlocks, "check uploads": c.checkOlderBlocks, "verify uploads": c.verifyExpiredBlocks,
 		"upload snapshot": c.uploadSnapshot, "upload index": c.moveExpiredIndex, "index storage": c.indexStoredBlocks,
 		"list storage": c.repeatAfterPause(c.scrubListing), "scrub storage": c.repeatAfterPause(c.scrubContents),
-		"repair storage": c.repairMissingBlocks, "sweep storage": c.sweepAbandonedUploads,
+		"sign index": c.signEarlierFiles, "filter index": c.updateFilters,
+		"scrub stored index":     c.repeatAfterPause(c.scrubIndexContents),
+		"reinstate stored index": c.repeatAfterPause(c.reinstateIndexFiles),
+		"repair storage":         c.repairMissingBlocks, "sweep storage": c.sweepAbandonedUploads,
 	}
 	for number, lane := range history.MergeLanes {
 		tasks[fmt.Sprint("merge in storage ", number)] = func(ctx context.Context) error {
@@ -155,6 +172,14 @@ func (c *coldHistory) listTasks() map[string]func(context.Context) error {
 		}
 	}
 	return tasks
+}
+
+// close follows Run.
+func (c *coldHistory) close() {
+	c.cancel()
+	if c.coldIndex.Load() != nil {
+		c.filters.Close()
+	}
 }
 
 // StorageStatus describes the health of the object storage, as one producer sees it.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -216,13 +218,38 @@ func TestFaultyStorageDeletesNothingAndDelaysNoBlock(t *testing.T) {
 	}
 }
 
+// checkExpiredBlockIsUnavailable is checkUnavailable with hashes of the chain. The local filters may show without the
+// storage that another hash is unknown.
+func checkExpiredBlockIsUnavailable(t *testing.T, final *archivetest.Chain, reader archiveapi.Reader, number uint64) {
+	ctx, slot, payment := t.Context(), chain.Slot{Block: number}, getFirstPayment(final, 1)
+	for name, read := range map[string]func() (any, error){
+		"block":       func() (any, error) { return reader.GetBlock(ctx, number) },
+		"seal":        func() (any, error) { return reader.GetSeal(ctx, number) },
+		"payment at":  func() (any, error) { return reader.GetPaymentAt(ctx, slot) },
+		"certificate": func() (any, error) { return reader.FindCertificate(ctx, slot, common.Hash{1}) },
+		"payment":     func() (any, error) { return reader.FindPayment(ctx, payment.Hash, number) },
+		"voids":       func() (any, error) { return reader.GetVoids(ctx, 1, number) },
+		"payments":    func() (any, error) { return reader.ListPayments(ctx, common.Address{1}, chain.Slot{}, number, 10) },
+		"block hash": func() (any, error) {
+			_, isFound, err := reader.FindBlock(ctx, final.Blocks[number].SealEntry().Seal().BlockHash, number)
+			return isFound, err
+		},
+	} {
+		_, err := read()
+		require.ErrorIs(t, err, chainview.ErrUnavailable, name)
+	}
+	location, err := reader.FindPayment(ctx, common.Hash{1}, number)
+	require.Nil(t, location)
+	require.True(t, err == nil || errors.Is(err, chainview.ErrUnavailable), err)
+}
+
 func TestUnreachableStorageIsNeitherAnAbsenceNorPruned(t *testing.T) {
 	t.Parallel()
 	final, bucket := archivetest.NewChain(t, 30), newFaultyBucket(t)
 	producer := startWithExpiredBlocks(t, final, bucket.newOptions(final, 5)).waitUntilOffloaded()
 	checkOutage := func() {
 		for _, reader := range []archiveapi.Reader{producer, newClient(final, producer.endpoint)} {
-			checkUnavailable(t, reader, 3)
+			checkExpiredBlockIsUnavailable(t, final, reader, 3)
 			location, err := reader.FindPayment(t.Context(), getFirstPayment(final, 26).Hash, 30)
 			require.NoError(t, err)
 			require.NotNil(t, location)

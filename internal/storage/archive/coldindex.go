@@ -20,6 +20,12 @@ import (
 // With an object storage, the index of expired blocks moves there whole, instead of into the pruned index. A producer
 // on a new disk finds the files of its predecessor, and indexes from the storage only the blocks that they lack.
 
+const (
+	keyFiltersName = "index-filters"
+	// maxKeyFilterBytes holds the filters of about 2 billion payments.
+	maxKeyFilterBytes = 4 << 30
+)
+
 // maxListedBlocks is one page of a listing.
 const maxListedBlocks = 1000
 
@@ -37,35 +43,67 @@ func (c *coldHistory) getIndexedCoverage() history.Coverage {
 	return c.getProgress().Indexed
 }
 
-// openIndex reads the list of the files. It drops each that was built from a chain which a recovery has replaced.
-func (c *coldHistory) openIndex(ctx context.Context) (*history.Index, error) {
-	index, err := history.OpenRemoteIndex(c.storage.GetIndexStorage(c.ctx, c.options.ProducerIndex),
-		history.IndexOptions{Logger: c.options.Logger, Load: c.load})
-	if err != nil {
-		return nil, err
+// errUndecidedFile reports an index file of which the storage's blocks do not show whether it is of this chain.
+var errUndecidedFile = errors.New("no block shows the chain of an index file")
+
+// openIndex reads the list of the files. It drops each that was built from a chain which a recovery has replaced, and
+// leaves out each that may have been.
+func (c *coldHistory) openIndex(ctx context.Context) error {
+	for excluded := history.Coverage(nil); ; {
+		files := c.storage.GetIndexStorage(c.ctx, coldstore.IndexOptions{
+			Producer: c.options.ProducerIndex, Signer: c.options.Signer, Verifier: c.verifier, Logger: c.options.Logger,
+			GetPosition: func() (uint64, uint64) { return c.GetGeneration(), c.state.Height.Load() },
+			Unsigned:    c.unsigned.get(), Excluded: excluded,
+		})
+		index, err := history.OpenRemoteIndex(files, history.IndexOptions{Logger: c.options.Logger, Load: c.load})
+		if err != nil {
+			return err
+		}
+		if last, height := index.GetCoverage().GetHeight(), c.state.Height.Load(); last > height {
+			return fmt.Errorf("the index in the storage reaches block %d, and the archive only %d", last, height)
+		}
+		undecided, err := c.removeForeignFiles(ctx, index, files)
+		if errors.Is(err, errUndecidedFile) {
+			excluded = excluded.Merge(history.Coverage{undecided})
+			continue
+		} else if err != nil {
+			return err
+		}
+		files.SetIndex(index)
+		c.indexFiles = files
+		c.filters = history.NewKeyFilters(index, c.getPath(keyFiltersName), c.options.disk, maxKeyFilterBytes)
+		c.coldIndex.Store(index)
+		return nil
 	}
-	if last, height := index.GetCoverage().GetHeight(), c.state.Height.Load(); last > height {
-		return nil, fmt.Errorf("the index in the storage reaches block %d, and the archive only %d", last, height)
-	}
-	// The chain of a disk is never replaced, so the files that it has used before need no check.
-	checked := c.getProgress().Indexed
-	err = index.RemoveForeignFiles(func(number uint64) (common.Hash, bool, error) {
-		if checked.Covers(number, number) {
+}
+
+// removeForeignFiles returns the blocks of the file for which it fails with errUndecidedFile.
+func (c *coldHistory) removeForeignFiles(
+	ctx context.Context, index *history.Index, files *coldstore.IndexStorage,
+) (undecided history.Range, _ error) {
+	used := c.getProgress().Indexed
+	err := index.RemoveForeignFiles(func(number uint64) (common.Hash, bool, error) {
+		// The chain of a disk is never replaced, but the storage may hold a file that an earlier disk has signed.
+		blocks, generation, isSigned := files.FindFile(number)
+		isOfThisChain := !isSigned || generation >= c.GetGeneration()
+		if isOfThisChain && used.Covers(number, number) {
 			return common.Hash{}, false, nil
 		}
-		return c.findBlockHash(ctx, number, index)
+		hash, isKnown, err := c.findBlockHash(ctx, number, index)
+		if err == nil && !isKnown && !isOfThisChain {
+			undecided, err = blocks, errUndecidedFile
+		}
+		return hash, isKnown, err
 	})
-	return index, err
+	return undecided, err
 }
 
 // moveExpiredIndex is the task that opens the cold index, and adds the files of the expired blocks to it.
 func (c *coldHistory) moveExpiredIndex(ctx context.Context) error {
 	if c.coldIndex.Load() == nil {
-		index, err := c.openIndex(ctx)
-		if err != nil {
+		if err := c.openIndex(ctx); err != nil {
 			return err
 		}
-		c.coldIndex.Store(index)
 	}
 	index := c.coldIndex.Load()
 	err := index.TakeRuns(ctx, c.index, c.getIndexFloor())
@@ -73,6 +111,27 @@ func (c *coldHistory) moveExpiredIndex(ctx context.Context) error {
 		err = errors.Join(err, c.saveProgress())
 	}
 	return err
+}
+
+// signEarlierFiles is the task that signs the files which an earlier release has written from this disk.
+func (c *coldHistory) signEarlierFiles(ctx context.Context) error {
+	if c.coldIndex.Load() == nil || len(c.unsigned.get()) == 0 {
+		return nil
+	}
+	limitWriter := func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) }
+	if err := c.indexFiles.SignFiles(ctx, limitWriter); err != nil {
+		return err
+	}
+	c.unsigned.set(nil)
+	return c.saveRecord()
+}
+
+// updateFilters is the task that keeps a filter of each file of the cold index on the local disk.
+func (c *coldHistory) updateFilters(ctx context.Context) error {
+	if c.coldIndex.Load() == nil {
+		return nil
+	}
+	return c.filters.Update(ctx)
 }
 
 // exportIndex is history.Index.Export. A file that has moved to the storage may be all that is left of the blocks
@@ -132,6 +191,12 @@ func (c *coldHistory) indexStoredBlocks(ctx context.Context) (failures error) {
 	if len(gaps) == 0 {
 		return nil
 	}
+	// What has damaged one index file has often damaged others.
+	damagedCount := c.coldIndex.Load().CountDamagedFiles()
+	if damagedCount != c.listedDamageCount {
+		failures = c.indexFiles.ScrubListing(ctx)
+		c.listedDamageCount, gaps = damagedCount, c.listUnindexedBlocks()
+	}
 	// A block that has returned, or a peer that has, may link the blocks before it.
 	if time.Since(c.unlinkedResetAt) >= unlinkedRetryPeriod {
 		c.unlinked.set(nil)
@@ -142,12 +207,14 @@ func (c *coldHistory) indexStoredBlocks(ctx context.Context) (failures error) {
 	// A peer deletes a block only after its upload, so the peers are asked before the storage.
 	offered, isConclusive := c.listPeersBlocks(ctx)
 	var absent history.Coverage
+	isUnreachable := false
 	for _, gap := range slices.Backward(gaps) {
 		missing, err := c.indexGap(ctx, gap)
 		absent = absent.Merge(missing)
 		failures = errors.Join(failures, err)
+		isUnreachable = isUnreachable || errors.Is(err, history.ErrUnreachable)
 	}
-	if errors.Is(failures, history.ErrUnreachable) {
+	if isUnreachable {
 		return failures
 	}
 	previous := c.listPreviousBlocks(ctx, absent)

@@ -18,7 +18,24 @@ const (
 	maxColdBlockDelay = 250 * time.Millisecond
 	// maxColdBlocksPerAnswer bounds the blocks that one page, or one request for signatures, reads.
 	maxColdBlocksPerAnswer = 16
+	// While the uploads or their verification are maxUploadLag behind, the lookups of a producer may make only
+	// yieldingRequestsPerSecond for its index. A saturated storage would otherwise fill its disk.
+	maxUploadLag              = 20 * time.Second
+	yieldingRequestsPerSecond = 100
 )
+
+// admitIndexSearch fails with chainview.ErrUnavailable if a search of fileCount files must yield to the uploads.
+func (c *coldHistory) admitIndexSearch(fileCount int) error {
+	if fileCount == 0 {
+		return nil
+	}
+	since := c.verifyingSince.Load()
+	isBehind := since != nil && time.Since(*since) > maxUploadLag || c.GetStorageStatus().Backlog > maxUploadLag
+	if isBehind && !c.yieldingLookups.AllowN(time.Now(), min(fileCount, yieldingRequestsPerSecond)) {
+		return fmt.Errorf("%w: the lookups in the object storage yield to its uploads", chainview.ErrUnavailable)
+	}
+	return nil
+}
 
 // blockReadPacer spaces the reads of blocks from the storage by their size. A size is known only after the read, so
 // each read reserves the time of the previous block, and corrects that afterwards. The zero value is ready for use.

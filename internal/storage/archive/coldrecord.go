@@ -27,8 +27,8 @@ type storageRecord struct {
 	Version int
 	// URLs holds the current URL and the earlier ones, newest first.
 	URLs []string
-	// Seen, Lost and Corrupt are described at coldHistory.
-	Seen, Lost, Corrupt history.Coverage
+	// These are described at coldHistory.
+	Seen, Lost, Corrupt, Unsigned, Indexed history.Coverage
 }
 
 type storageRecordFile struct {
@@ -63,6 +63,13 @@ func (c *coldHistory) loadRecord() {
 	c.seen.set(record.Seen.Merge(c.manifest.Get().Storage.Checked))
 	c.lost.add(record.Lost)
 	c.corrupt.add(record.Corrupt)
+	// Only an earlier release advances the manifest without the record. It signs no file, and may have merged any.
+	written := c.manifest.Get().Storage.Indexed
+	c.unsigned.add(record.Unsigned)
+	if len(written.Subtract(record.Indexed)) > 0 {
+		c.unsigned.add(written)
+	}
+	c.indexed.add(record.Indexed.Merge(written))
 	c.record = &storageRecordFile{urls: []string{c.storage.GetURL()}}
 	for _, url := range record.URLs {
 		if slices.Contains(c.record.urls, url) || len(c.previousStorages) == maxPreviousURLCount {
@@ -82,6 +89,7 @@ func (c *coldHistory) saveRecord() error {
 	contents, err := json.Marshal(storageRecord{
 		Version: storageRecordVersion, URLs: c.record.urls,
 		Seen: c.listSeenBlocks(), Lost: c.lost.get(), Corrupt: c.corrupt.get(),
+		Unsigned: c.unsigned.get(), Indexed: c.indexed.get(),
 	})
 	if err != nil || bytes.Equal(contents, c.record.stored) {
 		return err

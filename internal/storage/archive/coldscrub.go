@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
@@ -28,6 +29,7 @@ const (
 	// The read of an object takes at least minObjectScrubTime, and the time of its bytes at storageScrubBytesPerSecond.
 	minObjectScrubTime         = 50 * time.Millisecond
 	storageScrubBytesPerSecond = 8 << 20
+	indexScrubBytesPerSecond   = 1 << 20
 	// sweepPause precedes each search for abandoned uploads.
 	sweepPause = 6 * time.Hour
 )
@@ -75,7 +77,31 @@ func (c *coldHistory) scrubListing(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	if c.coldIndex.Load() == nil {
+		return nil
+	}
+	return c.indexFiles.ScrubListing(ctx)
+}
+
+// scrubIndexContents is one pass over the bytes of the index files.
+func (c *coldHistory) scrubIndexContents(ctx context.Context) error {
+	index := c.coldIndex.Load()
+	if index == nil {
+		return nil
+	}
+	limiter := diskio.NewByteLimiter(indexScrubBytesPerSecond)
+	limitWriter := func(output io.Writer) io.Writer { return diskio.LimitWriter(ctx, output, limiter) }
+	return errors.Join(c.indexFiles.ScrubDigests(ctx), index.ScrubRemoteFiles(limitWriter(io.Discard)))
+}
+
+// reinstateIndexFiles uses the index files again that had failed a read, and that the storage has restored.
+func (c *coldHistory) reinstateIndexFiles(ctx context.Context) error {
+	index := c.coldIndex.Load()
+	if index == nil {
+		return nil
+	}
+	return c.indexFiles.ReinstateFiles(c.index.GetCoverage().Merge(index.GetCoverage()),
+		func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) })
 }
 
 // recordAbsence takes the blocks without an object, those that this producer had uploaded, and those that must have one.

@@ -24,9 +24,10 @@ type indexAnswer struct {
 }
 
 // searchIndexes joins the results of search. name identifies it. It leaves out the cold index if the main one covers
-// blocks.
+// blocks. key is the one that search looks for.
 func (r coldReader) searchIndexes(
-	name string, blocks history.Range, search func(*history.Index) ([]chain.Slot, history.Coverage, error),
+	name string, key history.Key, blocks history.Range,
+	search func(*history.Index) ([]chain.Slot, history.Coverage, error),
 ) (indexAnswer, error) {
 	// A file enters the cold index before it leaves the main one, so this order misses none. A shared search
 	// must not have begun before that move, so its key has the coverage.
@@ -37,6 +38,9 @@ func (r coldReader) searchIndexes(
 			r.cold.cache,
 			fmt.Sprint(name, index.GetCoverage()),
 			func() (cold indexAnswer, err error) {
+				if err := r.cold.admitIndexSearch(r.cold.filters.CountSearchedFiles(key, blocks)); err != nil {
+					return cold, err
+				}
 				cold.slots, cold.coverage, err = search(index)
 				return cold, err
 			},
@@ -49,7 +53,7 @@ func (r coldReader) searchIndexes(
 
 func (r coldReader) lookUp(key history.Key, from chain.Slot, last uint64, limit int) (indexAnswer, error) {
 	answer, err := r.searchIndexes(
-		fmt.Sprint("forward", key, from, last, limit),
+		fmt.Sprint("forward", key, from, last, limit), key,
 		history.Range{First: max(1, from.Block), Last: last},
 		func(index *history.Index) ([]chain.Slot, history.Coverage, error) {
 			return index.Lookup(key, from, last, limit)
@@ -80,7 +84,13 @@ func (r coldReader) checkCovered(coverage history.Coverage, blocks history.Range
 func (r coldReader) findByHash(
 	key history.Key, through uint64, unindexedError error, isMatch func(chain.Slot) (bool, error),
 ) error {
-	answer, err := r.lookUp(key, chain.Slot{}, math.MaxUint64, math.MaxInt)
+	answer, err := r.searchIndexes(fmt.Sprint("hash", key), key, history.Range{First: 1, Last: math.MaxUint64},
+		func(index *history.Index) ([]chain.Slot, history.Coverage, error) {
+			if index == r.cold.index {
+				return index.Lookup(key, chain.Slot{}, math.MaxUint64, math.MaxInt)
+			}
+			return r.cold.filters.Lookup(key)
+		})
 	if err != nil {
 		return err
 	}
@@ -245,7 +255,7 @@ func (r coldReader) checkNoPrunedPayment(
 func (r coldReader) FindLocalPageStart(address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
 	key, limit := history.GetAddressKey(address), max(1, min(limit, archiveapi.MaxPageStartSlots))
 	blocks := history.Range{First: 1, Last: archiveapi.GetLastBlock(end)}
-	answer, err := r.searchIndexes(fmt.Sprint("backward", key, end, limit), blocks,
+	answer, err := r.searchIndexes(fmt.Sprint("backward", key, end, limit), key, blocks,
 		func(index *history.Index) ([]chain.Slot, history.Coverage, error) {
 			return index.LookupBackward(key, 1, end, limit)
 		})

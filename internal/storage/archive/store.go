@@ -268,7 +268,7 @@ func (s *Store) getPath(name string) string { return filepath.Join(s.options.Dir
 // Close releases the files. Call it after Run has returned.
 func (s *Store) Close() error {
 	if s.cold != nil {
-		s.cold.cancel()
+		s.cold.close()
 	}
 	return errors.Join(s.index.Close(), s.prunedIndex.Close())
 }

@@ -146,8 +146,10 @@ func (c *coldHistory) verifyExpiredBlocks(ctx context.Context) error {
 	for {
 		numbers := listFirstBlocks(c.listUnverifiedBlocks(c.getDeletionFloor()))
 		if len(numbers) == 0 {
+			c.verifyingSince.Store(nil)
 			return nil
 		}
+		c.verifyingSince.CompareAndSwap(nil, new(time.Now()))
 		err := c.runRound(ctx, numbers, func(uint64) bool { return true }, &c.verified)
 		c.checked.add(c.verified.get())
 		if err != nil {

@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,8 +45,8 @@ func (p *testProducer) waitUntilFound(hash common.Hash) {
 	var location any
 	var err error
 	archivetest.WaitUntil(p.t, func() bool {
-		location, err = p.FindPayment(p.t.Context(), hash, 30)
-		return !errors.Is(err, chainview.ErrUnavailable)
+		location, err = p.GetColdLookups().FindLocalPayment(hash, 20)
+		return !errors.Is(err, chainview.ErrUnavailable) && !errors.Is(err, history.ErrMissing)
 	})
 	require.NoError(p.t, err)
 	require.NotNil(p.t, location)
@@ -57,7 +58,7 @@ func TestForgedIndexHidesNoPayment(t *testing.T) {
 	hash := getFirstPayment(final, 1).Hash
 	for _, reader := range []string{"running", "restarted", "replaced"} {
 		for _, deletesDigests := range []bool{false, true} {
-			t.Run(reader, func(t *testing.T) {
+			t.Run(fmt.Sprint(reader, " ", deletesDigests), func(t *testing.T) {
 				t.Parallel()
 				bucket := newFaultyBucket(t)
 				producer := startWithExpiredBlocks(t, final, bucket.newOptions(final, 5)).waitUntilOffloaded()
@@ -156,4 +157,15 @@ func TestIndexFileThatIsAbsentForAWhileIsUsedAgain(t *testing.T) {
 	require.NoError(t, producer.cold.scrubIndexContents(t.Context()))
 	require.NoError(t, producer.cold.openIndex(t.Context()))
 	require.True(t, producer.cold.getIndexedCoverage().Covers(1, 20))
+}
+
+func TestSnapshotNameFromTheFutureStopsNoUpload(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	bucket := uploadChain(t, final, false)
+	for _, name := range []string{"0-99999.snapshot", "7-1.snapshot"} {
+		require.NoError(t, os.WriteFile(filepath.Join(bucket.findPaths(t, "snapshots")[0], name), nil, diskio.FileMode))
+	}
+	startProducer(t, final, bucket.newOptions(final, 1)).advance(20).takeSnapshot().advance(22)
+	archivetest.WaitUntil(t, func() bool { return len(bucket.findPaths(t, "snapshots/0-20.snapshot")) == 1 })
 }

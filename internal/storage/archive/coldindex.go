@@ -63,8 +63,12 @@ func (c *coldHistory) openIndex(ctx context.Context) error {
 			return fmt.Errorf("the index in the storage reaches block %d, and the archive only %d", last, height)
 		}
 		undecided, err := c.removeForeignFiles(ctx, index, files)
+		unusable := files.ListFailedBlocks()
 		if errors.Is(err, errUndecidedFile) {
-			excluded = excluded.Merge(history.Coverage{undecided})
+			unusable = unusable.Merge(history.Coverage{undecided})
+		}
+		if err != nil && len(unusable.Subtract(excluded)) > 0 {
+			excluded = excluded.Merge(unusable)
 			continue
 		} else if err != nil {
 			return err

@@ -59,7 +59,11 @@ func (c *coldHistory) readStoredBlock(number uint64) (*history.SingleBlock, erro
 			return nil, err
 		}
 		recordSize(len(block.Contents))
-		if err := c.checkIndexedBlock(c.ctx, block, c.coldIndex.Load()); err != nil {
+		err = c.checkIndexedBlock(c.ctx, block, c.coldIndex.Load())
+		if errors.Is(err, errNotIndexed) && errors.Is(c.checkScrubbedBlock(c.ctx, block), coldstore.ErrCorrupt) {
+			c.corrupt.add(selectBlock(number))
+		}
+		if err != nil {
 			return nil, err
 		}
 		c.cache.add(block)

@@ -24,9 +24,18 @@ const (
 	snapshotCheckPeriod   = 10 * time.Second
 )
 
+// listSnapshots leaves out those that are far ahead of this producer. Their names alone would stop its uploads.
+func (c *coldHistory) listSnapshots(ctx context.Context) ([]coldstore.SnapshotID, error) {
+	stored, err := c.storage.ListSnapshots(ctx)
+	maxHeight := c.getFinalHeight() + uint64(snapshotUploadPeriod/c.options.Genesis.Interval())
+	return slices.DeleteFunc(stored, func(id coldstore.SnapshotID) bool {
+		return id.Generation > c.getTipGeneration() || id.Height > maxHeight
+	}), err
+}
+
 // uploadSnapshot stores the genesis accounts, and the newest local snapshot if it is due.
 func (c *coldHistory) uploadSnapshot(ctx context.Context) error {
-	stored, err := c.storage.ListSnapshots(ctx)
+	stored, err := c.listSnapshots(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,7 +70,7 @@ func (c *coldHistory) isSnapshotDue(seal *chain.Entry, stored []coldstore.Snapsh
 // scrubSnapshots reads the opening balances and the newest snapshot, and replaces one that is corrupt. It deletes
 // nothing.
 func (c *coldHistory) scrubSnapshots(ctx context.Context) (failures error) {
-	stored, err := c.storage.ListSnapshots(ctx)
+	stored, err := c.listSnapshots(ctx)
 	if err != nil {
 		return err
 	}

@@ -154,6 +154,17 @@ func (x *IndexStorage) ListFiles() (names []string, _ error) {
 	return names, nil
 }
 
+// ListFailedBlocks returns the blocks of the files that are unused because they have failed a read.
+func (x *IndexStorage) ListFailedBlocks() (blocks history.Coverage) {
+	_, unused := x.listState()
+	for _, file := range unused {
+		if file != nil {
+			blocks = blocks.Merge(history.Coverage{file.blocks})
+		}
+	}
+	return blocks
+}
+
 // FindFile returns the blocks of the used file that ends with last, and the generation in which it was signed.
 func (x *IndexStorage) FindFile(last uint64) (blocks history.Range, generation uint64, isSigned bool) {
 	files, _ := x.listState()

@@ -56,7 +56,7 @@ func TestKeyFiltersExcludeMostAbsentKeysAndNoPresentOne(t *testing.T) {
 	}
 	require.Less(t, searchedCount, queryCount/500)
 
-	bounded := NewKeyFilters(index, directory, diskio.Disk{}, 1<<20)
+	bounded := NewKeyFilters(index, directory, diskio.Disk{}, 600<<10)
 	defer bounded.Close()
 	require.NoError(t, bounded.Update(t.Context()))
 	require.Zero(t, bounded.CountSearchedFiles(paymentKind|1<<60, Range{1, 3}))

@@ -78,7 +78,7 @@ func (id filterID) formatName() string {
 	trailer := id.run.encodeTrailer()
 	// The last 4 bytes are a checksum themselves.
 	checksum := diskio.ComputeChecksum(trailer[:len(trailer)-4])
-	return id.run.blocks.formatName(fmt.Sprintf(".%08x.%d.v%d.filter", checksum, id.kind/addressKind, keyFilterVersion))
+	return fmt.Sprintf("v%d.%d.%08x.%s", keyFilterVersion, id.kind/addressKind, checksum, id.run.blocks.formatName(".filter"))
 }
 
 // selectFilters returns the filters that fit maxBytes, smallest first.

@@ -2,6 +2,7 @@
 package s3test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -91,14 +92,8 @@ func (s *Server) Restart() {
 	for deadline := time.Now().Add(readyTimeout); ; time.Sleep(pollInterval) {
 		// The write shows whether the bucket exists.
 		_ = s.Client.MakeBucket(s.t.Context(), BucketName, minio.MakeBucketOptions{})
-		_, err := s.Client.PutObject(
-			s.t.Context(),
-			BucketName,
-			"ready",
-			strings.NewReader("1"),
-			1,
-			minio.PutObjectOptions{},
-		)
+		// After its start, the server may take one write and then hold the next for 15 s.
+		err := errors.Join(s.putProbe(), s.putProbe())
 		if err == nil {
 			return
 		} else if time.Now().After(deadline) {
@@ -106,6 +101,11 @@ func (s *Server) Restart() {
 			s.t.Fatalf("SeaweedFS takes no write: %v\n%s", err, log)
 		}
 	}
+}
+
+func (s *Server) putProbe() error {
+	_, err := s.Client.PutObject(s.t.Context(), BucketName, "ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
+	return err
 }
 
 // Stop kills the server.

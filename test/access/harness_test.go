@@ -49,6 +49,8 @@ type cluster struct {
 	operatorToken           string
 	payment                 *types.Transaction
 	receipt                 gjson.Result
+	// filterID is that of a filter of the logs of one block.
+	filterID string
 }
 
 func TestPrivateCluster(t *testing.T) {
@@ -64,6 +66,10 @@ func TestPrivateCluster(t *testing.T) {
 	}
 	c.payment = c.signPayment(senderWallet, 0, common.Big1)
 	c.receipt = c.payAndWait(t, c.payment)
+	number := c.receipt.Get("blockNumber").Str
+	installed := dialSocket(t, c.gatewayURL, c.operatorToken).
+		call("eth_newFilter", map[string]any{"fromBlock": number, "toBlock": number})
+	c.filterID = installed.Get("result").Str
 	light := *c
 	light.gatewayURL = network.GetNode("gateway-1").RPCURL
 	t.Run("group", func(t *testing.T) {

@@ -84,6 +84,10 @@ func (c *cluster) listCalls() []listedCall {
 		newCall(access.RuleAddress, "zanzibar_getPreconfirmation", hash),
 		newCall(access.RuleAddress, "zanzibar_listPayments", sender),
 		{method: "eth_getLogs", rule: access.RuleAddress, params: []any{struct{}{}}, namesNoAddress: true},
+		{method: "eth_newFilter", rule: access.RuleAddress, params: []any{struct{}{}}, namesNoAddress: true},
+		{method: "eth_getFilterChanges", rule: access.RuleAddress, params: []any{c.filterID}, namesNoAddress: true},
+		{method: "eth_getFilterLogs", rule: access.RuleAddress, params: []any{c.filterID}, namesNoAddress: true},
+		{method: "eth_uninstallFilter", rule: access.RuleAddress, params: []any{"0x1"}, namesNoAddress: true},
 
 		newCall(access.RuleOperator, "eth_getBlockReceipts", number),
 		newCall(access.RuleOperator, "eth_getBlockTransactionCountByNumber", number),

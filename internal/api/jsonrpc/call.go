@@ -28,7 +28,9 @@ type Call struct {
 	// body is the encoded result, or the error object if hasFailed.
 	body []byte
 	// resultBuffer is that of GetResultBuffer, or nil.
-	resultBuffer   *[]byte
+	resultBuffer *[]byte
+	// reservedBytes is the call's part of exchange.largeResultBytes.
+	reservedBytes  int
 	hasFailed      bool
 	hasComputeSlot bool
 	// isWasted is set by MarkWasted, and isResend by MarkResend.
@@ -134,17 +136,14 @@ func (c *Call) finish(result []byte, err error, mode flushMode) {
 	session := c.exchange.session
 	server := session.server
 	// The result of a payment is never refused, because the refusal would say "not taken".
-	if err == nil && len(result) > c.exchange.getFreeResultBytes() && c.method.class == classRead {
-		if refusal := session.acquire(server.responseBytes, len(result)); refusal != nil {
-			err = refusal
-		} else {
-			c.exchange.largeResultBytes.Add(int64(len(result)))
-		}
+	if err == nil && len(result) > 0 && c.method.class == classRead {
+		err = c.ReserveResult(len(result))
 	}
 	switch {
 	case err != nil:
 		// No budget counts the buffer of a result that is not sent.
 		c.releaseResultBuffer()
+		c.releaseReservation()
 		rpcError := c.applyFailover(convertError(err))
 		server.metrics.countError(rpcError.Code)
 		c.body, c.hasFailed = rpcError.encode(), true

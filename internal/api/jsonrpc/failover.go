@@ -47,6 +47,8 @@ type proxyState struct {
 	requiredLevel ServiceLevel
 	// delay is the time since the proxy received the request.
 	delay time.Duration
+	// startSeconds is that time on the proxy's clock, or 0.
+	startSeconds float64
 }
 
 // HandleServiceLevel registers the function that reports the node's level. It must not block.
@@ -76,6 +78,7 @@ func parseProxyState(header *fasthttp.RequestHeader, path apiPath) (state proxyS
 		state.requiredLevel = min(state.requiredLevel, LevelStale)
 	}
 	seconds, err := strconv.ParseFloat(string(bytes.TrimPrefix(header.Peek(requestStartHeader), []byte("t="))), 64)
+	state.startSeconds = seconds
 	delaySeconds := float64(time.Now().UnixMilli())/1000 - seconds
 	if err == nil && delaySeconds > 0 {
 		state.delay = time.Duration(min(delaySeconds, maxProxyDelay.Seconds()) * float64(time.Second))

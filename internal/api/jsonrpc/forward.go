@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -207,7 +208,8 @@ func (c *Call) getForwardedToken() string {
 // appendRequest appends the call as a request of its own, with its condition.
 func (c *Call) appendRequest(buffer []byte) []byte {
 	// The method is a registered one, so its name needs no escape.
-	buffer = append(buffer, `{"jsonrpc":"2.0","id":1,"method":"`...)
+	buffer = strconv.AppendUint(append(buffer, `{"jsonrpc":"2.0","id":`...), c.GetRequestTag(), 10)
+	buffer = append(buffer, `,"method":"`...)
 	buffer = append(append(buffer, c.request.method...), '"')
 	params := c.request.params
 	if c.request.condition != "" {

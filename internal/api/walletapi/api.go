@@ -34,6 +34,8 @@ type Options struct {
 	BlockCacheBytes uint64
 	// MaxHeavyReads bounds the large blocks that are encoded at once. The default is a quarter of the cores.
 	MaxHeavyReads int
+	// FilterCursors serves eth_newFilter and its relatives, which do not exist without it.
+	FilterCursors chainview.FilterCursors
 }
 
 type api struct {
@@ -43,6 +45,7 @@ type api struct {
 	blockLoads, listings   *lookupguard.Queue
 	longVoidReads          *lookupguard.Queue
 	logQueries             *lookupguard.Queue
+	filterCalls            *lookupguard.Queue
 	logIndexes             *logIndexCache
 	gasUsed                *gasUsedReader
 	largestBlock           atomic.Pointer[largestBlock]
@@ -65,6 +68,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		blockLoads:    lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
 		listings:      lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
 		logQueries:    lookupguard.NewQueue("reads of logs", maxLogQueryCount, maxLogQueryCount/2),
+		filterCalls:   lookupguard.NewQueue("reads of filters", maxFilterCallCount, maxFilterCallCount/4),
 		logIndexes:    newLogIndexCache(),
 		longVoidReads: lookupguard.NewQueue("reads of long ranges of voids", maxLongVoidReadCount, maxLongVoidReadCount/2),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
@@ -76,6 +80,9 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		}),
 	}
 	a.registerMethods(server, options.Version)
+	if options.FilterCursors != nil {
+		a.registerFilterMethods(server, options.FilterCursors)
+	}
 }
 
 func (a *api) buildConstantResults(version string) map[string][]byte {

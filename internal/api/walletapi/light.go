@@ -31,6 +31,7 @@ func ForwardToReplicas(server *jsonrpc.Server, backend chainview.Backend, replic
 	server.ForwardMethods(replicas, lightMethods...)
 	server.WithholdPreconfirmationsWhile(func() bool { return !backend.GetFreshness().Preconfirming })
 	filter := preconfirmationFilter{backend}
+	server.WrapForwarded(methodGetFilterChanges, refuseAbandonedCalls)
 	server.WrapForwarded("zanzibar_getTransactionStatus", filter.wrapStatus)
 	server.WrapForwarded("zanzibar_getPreconfirmation", func(forward jsonrpc.Handler) jsonrpc.Handler {
 		return filter.wrapProof(forward, 0)

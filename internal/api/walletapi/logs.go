@@ -36,6 +36,8 @@ type logQuery struct {
 	view   *chainview.View
 	// first and last are the blocks of the range, which view holds as sealed.
 	first, last uint64
+	// shorterLast is set by newRangeError, to the end of the range that it names.
+	shorterLast uint64
 
 	buffer                               []byte
 	logCount, scannedCount, listingCount int
@@ -46,6 +48,11 @@ func (a *api) getLogs(call *jsonrpc.Call) ([]byte, error) {
 	if err := call.ParseParams(1, &value); err != nil {
 		return nil, err
 	}
+	return a.queryLogs(call, value)
+}
+
+// queryLogs returns the logs of a filter object.
+func (a *api) queryLogs(call *jsonrpc.Call, value gjson.Result) ([]byte, error) {
 	filter, err := parseLogFilter(call, value)
 	if err != nil {
 		return nil, err
@@ -54,20 +61,24 @@ func (a *api) getLogs(call *jsonrpc.Call) ([]byte, error) {
 	if err := query.resolveRange(value); err != nil {
 		return nil, err
 	}
+	return query.run()
+}
+
+func (q *logQuery) run() ([]byte, error) {
 	// The blocks of protocol version 1 have no logs, and need not be retained.
-	query.first = max(query.first, findFirstBlockWithLogs(query.view.GetSchedule(a.genesis), query.last))
-	if query.first > query.last {
+	q.first = max(q.first, findFirstBlockWithLogs(q.view.GetSchedule(q.api.genesis), q.last))
+	if q.first > q.last {
 		return emptyList, nil
 	}
-	release, err := waitForTurn(call.Context(), a.logQueries, call)
+	release, err := waitForTurn(q.call.Context(), q.api.logQueries, q.call)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if err := query.readRange(); err != nil {
+	if err := q.readRange(); err != nil {
 		return nil, err
 	}
-	return append(query.buffer, ']'), nil
+	return append(q.buffer, ']'), nil
 }
 
 // findFirstBlockWithLogs returns the first block up to last that has the payment types, or last+1.
@@ -147,8 +158,9 @@ func (q *logQuery) readRange() error {
 
 // newRangeError names the range that ends before block, in the form from which indexers read it.
 func (q *logQuery) newRangeError(block uint64, format string, limit int) error {
+	q.shorterLast = max(q.first+1, block) - 1
 	return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "query %s. Try with this block range [%#x, %#x].",
-		fmt.Sprintf(format, limit), q.first, max(q.first+1, block)-1)
+		fmt.Sprintf(format, limit), q.first, q.shorterLast)
 }
 
 func (q *logQuery) loadSeals(first, count uint64) ([]*chain.Entry, error) {
@@ -248,13 +260,18 @@ func (q *logQuery) addLogs(record *chainview.PaymentRecord) error {
 	return nil
 }
 
+// isViewRecent reports whether the held view is at most a brief outage old.
+func (a *api) isViewRecent() bool {
+	freshness := a.backend.GetFreshness()
+	return !freshness.Behind && (freshness.Recent || freshness.IsAccepting())
+}
+
 // newLogStream returns a logs subscription. It has the logs of final blocks on every path, so it removes none.
 //
-// It may omit no block, so it starts after the held view. That view must be at most a brief outage old, or the
-// subscriber would get old logs as new ones.
+// It may omit no block, so it starts after the held view. That view must be recent, or the subscriber
+// would get old logs as new ones.
 func (a *api) newLogStream(filter *logFilter) (*headStream, error) {
-	freshness := a.backend.GetFreshness()
-	if freshness.Behind || !freshness.Recent && !freshness.IsAccepting() {
+	if !a.isViewRecent() {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, staleHeadsReason)
 	}
 	stream := a.newHeadStream(false)

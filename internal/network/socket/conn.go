@@ -62,6 +62,17 @@ func (c *Conn) GetSendQueueBytes() (byteCount int) {
 	return byteCount
 }
 
+// HasPeerClosed reports whether the peer has ended its side of the connection, even if unread bytes precede that.
+func (c *Conn) HasPeerClosed() bool {
+	hasClosed := true
+	_ = c.raw.Control(func(descriptor uintptr) {
+		polled := []unix.PollFd{{Fd: int32(descriptor), Events: peerClosedEvent}}
+		readyCount, _ := unix.Poll(polled, 0)
+		hasClosed = readyCount > 0
+	})
+	return hasClosed
+}
+
 func (t *transfer) call(trap, descriptor, flags uintptr) {
 	remaining := t.buffer[t.count:]
 	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {

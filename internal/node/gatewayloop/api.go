@@ -69,7 +69,9 @@ func (b *backend) prepareServer() (serve func(net.Listener) error) {
 		Verifier:       p.TokenVerifier,
 		AllowedOrigins: p.AllowedOrigins,
 	})
-	walletapi.Register(server, b, walletapi.Options{Version: shell.GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
+	walletapi.Register(server, b, walletapi.Options{
+		Version: shell.GetVersion(), BlockCacheBytes: p.BlockCacheBytes, FilterCursors: b,
+	})
 	if p.ID.Role == wire.RoleGateway {
 		readers := readerapi.Register(server, b, readerapi.Options{Limits: p.ReaderLimits})
 		if !p.IsLightGateway() {

@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
@@ -29,6 +30,8 @@ type backend struct {
 	barriers, reports *probePacer
 	lookups           *lookupguard.Guard
 	certificates      *certificateCache
+	// cursorRequestCounts holds the requests of MergeFilterCursor that wait for each producer.
+	cursorRequestCounts [membership.IndexLimit]atomic.Int32
 	// submittedAt is the time of the last Submit.
 	submittedAt atomic.Int64
 	isListening atomic.Bool

@@ -26,6 +26,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 )
 
 const (
@@ -51,10 +52,12 @@ type Loop struct {
 	Outbox  *transport.Outbox
 	flusher eventloop.OutboxFlusher
 	// Local is the producer that embeds the follower, or nil.
-	Local         LocalProducer
-	History       archiveapi.Reader
-	Producers     *archiveclient.Client
-	voids         *voidCache
+	Local     LocalProducer
+	History   archiveapi.Reader
+	Producers *archiveclient.Client
+	voids     *voidCache
+	// FilterCursors is the table of Local, or nil.
+	FilterCursors *archiveserver.FilterCursorTable
 	DownloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 
 	// NewerGeneration feeds watchGenerations, or stopOnReplacedChain in a producer.

@@ -142,7 +142,8 @@ func Start(p *shell.Process) error {
 	p.Monitor.Admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
 	p.Drains, p.AfterDrains = append(p.Drains, s.resign), s.follower.ArchiveTailCertificates
 	handler := archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, snapshots), s.FindUnresolvedPayment)
-	if err := p.ServeMesh(s.mesh, handler); err != nil {
+	s.follower.FilterCursors = archiveserver.NewFilterCursorTable()
+	if err := p.ServeMesh(s.mesh, s.follower.FilterCursors.AddHandler(handler)); err != nil {
 		return err
 	}
 	shell.DialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)

@@ -1,0 +1,177 @@
+package walletapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/network/socket"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+)
+
+// testCursors is the table of one producer.
+type testCursors struct {
+	table atomic.Pointer[archiveserver.FilterCursorTable]
+	// failure makes calls fail if it is set. They then still merge if isAnswerLost is set.
+	failure      atomic.Pointer[error]
+	isAnswerLost atomic.Bool
+	// beforeMerge is called once, if it is set.
+	beforeMerge atomic.Pointer[func()]
+}
+
+func (c *testCursors) MergeFilterCursor(
+	_ context.Context, key chainview.FilterKey, cursor chainview.FilterCursor,
+) (chainview.FilterCursor, error) {
+	if hook := c.beforeMerge.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	if failure := c.failure.Load(); failure != nil {
+		return chainview.FilterCursor{}, *failure
+	}
+	held, err := c.table.Load().Merge(archiveapi.FilterCursorOffer{Key: key, Cursor: cursor})
+	if cursor.PreviousBlock > 0 && c.isAnswerLost.Load() {
+		return chainview.FilterCursor{}, chainview.ErrUnavailable
+	}
+	return held, err
+}
+
+// filterTest has two API servers on one chain.
+type filterTest struct {
+	*testNode
+	cursors   testCursors
+	addresses [2]string
+}
+
+func startFilterTest(t *testing.T) *filterTest {
+	f := &filterTest{testNode: startVersion2Node(t)}
+	f.cursors.table.Store(archiveserver.NewFilterCursorTable())
+	for index := range f.addresses {
+		server := jsonrpc.NewServer(jsonrpc.Options{})
+		Register(server, f.testNode, Options{FilterCursors: &f.cursors})
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		go func() { _ = server.Serve(socket.Listener{Listener: listener}) }()
+		t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
+		f.addresses[index] = listener.Addr().String()
+	}
+	return f
+}
+
+// connect returns a new client, whose first call has the ID 1. With a start, it is a load balancer that retries.
+func (f *filterTest) connect(serverIndex int, start string) *rpc.Client {
+	header := http.Header{}
+	if start != "" {
+		header = http.Header{"Zanzibar-Failover": {"stale"}, "X-Request-Start": {"t=" + start}}
+	}
+	client, err := rpc.DialOptions(f.t.Context(), "http://"+f.addresses[serverIndex], rpc.WithHeaders(header))
+	require.NoError(f.t, err)
+	f.t.Cleanup(client.Close)
+	return client
+}
+
+func (f *filterTest) install(filter map[string]any) string {
+	return callMethod(f.t, f.connect(0, ""), "eth_newFilter", filter).Str
+}
+
+// addBlocks adds blocks with one log each.
+func (f *filterTest) addBlocks(count int) {
+	for range count {
+		f.addEvents(firstEmitter, 1)
+		f.branch.Seal()
+	}
+	f.publish()
+}
+
+func (f *filterTest) requirePoll(client *rpc.Client, id string, expectedBlocks ...uint64) {
+	f.t.Helper()
+	var logs []types.Log
+	require.NoError(f.t, json.Unmarshal([]byte(callMethod(f.t, client, methodGetFilterChanges, id).Raw), &logs))
+	var blocks []uint64
+	for _, log := range logs {
+		blocks = append(blocks, log.BlockNumber)
+	}
+	require.Equal(f.t, expectedBlocks, blocks)
+}
+
+func TestFilterDeliversEachLogOnceOnAnyNode(t *testing.T) {
+	f := startFilterTest(t)
+	f.addBlocks(2)
+	id := f.install(map[string]any{"address": firstEmitter})
+	other := f.install(map[string]any{"address": secondEmitter})
+	bounded := f.install(map[string]any{"fromBlock": "0x2", "toBlock": "0x3"})
+	f.requirePoll(f.connect(1, ""), id)
+	f.addBlocks(2)
+	f.requirePoll(f.connect(0, ""), id, 3, 4)
+	f.requirePoll(f.connect(1, ""), id)
+	f.addBlocks(1)
+	f.requirePoll(f.connect(1, ""), id, 5)
+	f.requirePoll(f.connect(1, ""), other)
+	f.requirePoll(f.connect(1, ""), bounded, 2, 3)
+	f.requirePoll(f.connect(0, ""), bounded)
+	require.Len(t, callMethod(t, f.connect(1, ""), "eth_getFilterLogs", bounded).Array(), 2)
+
+	require.True(t, callMethod(t, f.connect(1, ""), "eth_uninstallFilter", id).Bool())
+	for _, absent := range []string{id, "0x1", "0x01", other[:len(other)-2]} {
+		require.False(t, callMethod(t, f.connect(0, ""), "eth_uninstallFilter", absent).Bool())
+		requireError(t, f.connect(0, "").Call(nil, methodGetFilterChanges, absent), jsonrpc.CodeInvalidInput, "filter not found")
+	}
+	// A filter whose cursor is lost must not start again.
+	f.cursors.table.Store(archiveserver.NewFilterCursorTable())
+	requireError(t, f.connect(0, "").Call(nil, methodGetFilterChanges, other), jsonrpc.CodeInvalidInput, "filter not found")
+}
+
+func TestFilterLosesNoLogToAFailure(t *testing.T) {
+	f := startFilterTest(t)
+	f.cursors.failure.Store(&chainview.ErrNoFilterCursors)
+	requireError(t, f.connect(0, "").Call(nil, "eth_newFilter", struct{}{}), jsonrpc.CodeMethodNotFound, "does not exist")
+	f.cursors.failure.Store(&chainview.ErrUnavailable)
+	id := f.install(map[string]any{})
+	f.addBlocks(1)
+	requireError(t, f.connect(0, "").Call(nil, methodGetFilterChanges, id), jsonrpc.CodeUnavailable, "unavailable")
+	f.cursors.failure.Store(nil)
+	f.cursors.isAnswerLost.Store(true)
+	f.requirePoll(f.connect(0, "1000.001"), id, 1)
+
+	f.addBlocks(1)
+	f.requirePoll(f.connect(1, "1000.001"), id, 1)
+	f.requirePoll(f.connect(1, "1000.002"), id, 2)
+}
+
+// A node that was paused finds the request of a client that has timed out.
+func TestAbandonedPollDoesNotAdvanceItsFilter(t *testing.T) {
+	f := startFilterTest(t)
+	id := f.install(map[string]any{})
+	f.addBlocks(1)
+	connection, err := net.Dial("tcp", f.addresses[1])
+	require.NoError(t, err)
+	defer connection.Close()
+	// On loopback, the end of the stream has arrived when CloseWrite returns.
+	f.cursors.beforeMerge.Store(new(func() { _ = connection.(*net.TCPConn).CloseWrite() }))
+	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%q]}`, methodGetFilterChanges, id)
+	_, err = fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+	f.requirePoll(f.connect(0, ""), id, 1)
+}
+
+func TestFilterThatIsFarBehindAdvancesInSteps(t *testing.T) {
+	f := startFilterTest(t)
+	id := f.install(map[string]any{})
+	f.addBlocks(1)
+	f.branch.SealUntil(maxScannedBlockCount + 2)
+	f.addBlocks(1)
+	f.requirePoll(f.connect(0, ""), id, 1)
+	f.requirePoll(f.connect(1, ""), id, f.branch.Head().Block)
+}

@@ -31,27 +31,3 @@ func (c *Call) IsAbandoned() bool {
 	session := c.exchange.session
 	return session.ctx.Err() != nil || session.tcp != nil && session.tcp.HasPeerClosed()
 }
-
-// ReserveResult takes room in the response budget for a result of byteCount bytes in all, which is then not refused.
-// A handler that builds a large result calls it as that grows. The room is held until the response is written.
-func (c *Call) ReserveResult(byteCount int) error {
-	if byteCount <= max(c.reservedBytes, c.exchange.getFreeResultBytes()) {
-		return nil
-	}
-	session := c.exchange.session
-	if refusal := session.acquire(session.server.responseBytes, byteCount-c.reservedBytes); refusal != nil {
-		return refusal
-	}
-	c.exchange.largeResultBytes.Add(int64(byteCount - c.reservedBytes))
-	c.reservedBytes = byteCount
-	return nil
-}
-
-// releaseReservation returns the room of ReserveResult for a result that is not sent.
-func (c *Call) releaseReservation() {
-	if session := c.exchange.session; c.reservedBytes > 0 {
-		session.release(session.server.responseBytes, c.reservedBytes)
-		c.exchange.largeResultBytes.Add(int64(-c.reservedBytes))
-		c.reservedBytes = 0
-	}
-}

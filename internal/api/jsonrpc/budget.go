@@ -3,7 +3,7 @@ package jsonrpc
 import "sync/atomic"
 
 const (
-	maxBudgetCount = 9
+	maxBudgetCount = 10
 	// A connection's small amount is at least 1/smallAmountDivisor of a budget.
 	smallAmountDivisor = 512
 	// maxSmallAmountsPerGrant bounds one grant from the reserve.
@@ -89,6 +89,22 @@ func (s *session) charge(budget *Budget, amount int) holdings {
 
 func (s *session) acquire(budget *Budget, amount int) *Error {
 	refusal := budget.checkGrant(s.charge(budget, amount), int64(amount))
+	if refusal != nil {
+		s.release(budget, amount)
+	}
+	return refusal
+}
+
+// acquireUnsent takes room in the response budget for bytes that a refusal cannot replace without harm: the result of
+// a payment, or a notification. A connection always gets crowdedQueueBytes, so one that keeps up loses none of those
+// to the backlog of others.
+func (s *session) acquireUnsent(amount int) *Error {
+	budget := s.server.responseBytes
+	held := s.charge(budget, amount)
+	if held.connection <= crowdedQueueBytes {
+		return nil
+	}
+	refusal := budget.checkGrant(held, int64(amount))
 	if refusal != nil {
 		s.release(budget, amount)
 	}

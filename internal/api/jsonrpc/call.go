@@ -135,8 +135,7 @@ func (c *Call) RefuseMalformed(err error) {
 func (c *Call) finish(result []byte, err error, mode flushMode) {
 	session := c.exchange.session
 	server := session.server
-	// The result of a payment is never refused, because the refusal would say "not taken".
-	if err == nil && len(result) > 0 && c.method.class == classRead {
+	if err == nil {
 		err = c.ReserveResult(len(result))
 	}
 	switch {

@@ -8,14 +8,18 @@ import "sync"
 // and a producer's sealer shares their run queues. A connection has one call in the queue for the slots, so a flood waits
 // behind itself. The handler must be in StageAlone, and must call ReleaseComputeSlot before it blocks. Its return releases the slot too.
 func (c *Call) AcquireComputeSlot() error {
-	if session := c.exchange.session; !c.hasComputeSlot {
-		session.computeQueueOnce.Do(func() { session.computeQueue = make(chan struct{}, 1) })
-		session.computeQueue <- struct{}{}
-		session.server.computeSlots <- struct{}{}
-		<-session.computeQueue
+	if !c.hasComputeSlot {
+		c.exchange.session.acquireComputeSlot()
 		c.hasComputeSlot = true
 	}
 	return c.Context().Err()
+}
+
+func (s *session) acquireComputeSlot() {
+	s.computeQueueOnce.Do(func() { s.computeQueue = make(chan struct{}, 1) })
+	s.computeQueue <- struct{}{}
+	s.server.computeSlots <- struct{}{}
+	<-s.computeQueue
 }
 
 // ReleaseComputeSlot does nothing if the call has no slot.

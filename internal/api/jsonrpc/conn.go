@@ -45,6 +45,8 @@ type Conn struct {
 	hasBacklog     bool
 	hasWriteFailed bool
 	tokenWatchOnce sync.Once
+	// notifierTurn is held by the one subscription that is in Subscription.RunInTurn.
+	notifierTurn sync.Mutex
 
 	mu struct {
 		sync.Mutex
@@ -124,7 +126,9 @@ func (c *Conn) closeWithStatus(status ws.StatusCode, reason string) {
 	c.mu.isClosed = true
 	c.mu.pingTimer.Stop()
 	c.cancel()
-	c.session.release(c.server.subscriptions, len(c.mu.subscriptions))
+	for _, subscription := range c.mu.subscriptions {
+		subscription.releaseBudgets()
+	}
 	c.mu.subscriptions = nil
 	_ = c.socket.SetDeadline(time.Now().Add(closeTimeout))
 }

@@ -105,7 +105,7 @@ func (l *replicaLink) sendPings() {
 func (l *replicaLink) deliverAnswer(reader io.Reader, answer forwardedAnswer) (err error) {
 	byteCount := int(min(answer.BodyBytes, math.MaxInt32))
 	pending, isPending := l.takePending(answer.ID)
-	// As in Call.finish, the result of a payment is never refused.
+	// The result of a payment is read before Call.finish decides on it. This goroutine reads one at a time.
 	if isPending && byteCount > largeMessageBytes && pending.call.method.class == classRead {
 		session := pending.call.exchange.session
 		answer.refusal = session.acquire(session.server.responseBytes, byteCount)

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -15,11 +16,8 @@ import (
 
 const (
 	// subscribeTimeout bounds the connection to a replica and its response.
-	subscribeTimeout = 5 * time.Second
-	// maxRelayedBacklogBytes is the backlog of a client at which its replica's notifications stay unread. That replica
-	// then treats it as a slow reader.
-	maxRelayedBacklogBytes = 256 << 10
-	replicaLostReason      = "stale: this gateway has lost its replica; resume from your last cursor"
+	subscribeTimeout  = 5 * time.Second
+	replicaLostReason = "stale: this gateway has lost its replica; resume from your last cursor"
 )
 
 var pathNames = [...]string{pathDefault: "/", pathProvisional: "/provisional", pathWallet: "/wallet"}
@@ -97,14 +95,15 @@ func (s *Subscription) relay(linkContext context.Context, source *websocket.Conn
 	defer closeSource()
 	defer context.AfterFunc(s.ctx, closeSource)()
 	defer context.AfterFunc(linkContext, closeSource)()
-	for s.conn.WaitForDrain(s.ctx, maxRelayedBacklogBytes) == nil {
-		messageType, payload, err := source.ReadMessage()
+	for {
+		messageType, message, err := source.NextReader()
+		if err == nil {
+			// While the client has a backlog, the message stays unread, and the replica treats it as a slow reader.
+			err = s.RunInTurn(func() error { return s.relayMessage(messageType, message) })
+		}
 		closure, isClosure := errors.AsType[*websocket.CloseError](err)
 		switch {
 		case err == nil:
-			// The library's message types are the opcodes. An error here ends the subscription, and so the loop.
-			s.envelope.opCode = ws.OpCode(messageType)
-			_ = s.Notify(payload)
 		case s.ctx.Err() != nil:
 			return
 		case isClosure && closure.Code != websocket.CloseAbnormalClosure:
@@ -114,5 +113,34 @@ func (s *Subscription) relay(linkContext context.Context, source *websocket.Conn
 			s.conn.Close(replicaLostReason)
 			return
 		}
+	}
+}
+
+// relayMessage charges its buffer as that grows, because a message does not announce its length to this reader.
+func (s *Subscription) relayMessage(messageType int, message io.Reader) error {
+	var payload []byte
+	heldBytes := 0
+	for {
+		if len(payload) == cap(payload) {
+			addedBytes := max(len(payload), initialReadBytes)
+			if err := s.conn.HoldBytes(addedBytes); err != nil {
+				s.conn.ReleaseBytes(heldBytes)
+				return err
+			}
+			heldBytes += addedBytes
+			payload = append(make([]byte, 0, heldBytes), payload...)
+		}
+		byteCount, err := message.Read(payload[len(payload):cap(payload)])
+		payload = payload[:len(payload)+byteCount]
+		if err == nil {
+			continue
+		}
+		s.conn.ReleaseBytes(heldBytes)
+		if !errors.Is(err, io.EOF) {
+			return err
+		}
+		// The library's message types are the opcodes.
+		s.envelope.opCode = ws.OpCode(messageType)
+		return s.Notify(payload)
 	}
 }

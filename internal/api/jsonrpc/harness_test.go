@@ -111,7 +111,7 @@ func serveOnListener(t testing.TB, server *Server, listener net.Listener) string
 		defer cancel()
 		require.NoError(t, server.Shutdown(ctx))
 		require.NoError(t, <-served)
-		require.NoError(t, waitUntilUnused(ctx, server.requestBytes, server.smallRequestBytes, server.responseBytes, server.subscriptions))
+		require.NoError(t, waitUntilUnused(ctx, server.requestBytes, server.smallRequestBytes, server.responseBytes, server.subscriptions, server.filterBytes))
 	})
 	return listener.Addr().String()
 }

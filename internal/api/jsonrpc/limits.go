@@ -13,6 +13,7 @@ type Limits struct {
 	MaxRequestBytes int `toml:"max_request_bytes"`
 	// MaxBufferedRequestBytes bounds the sum of all unanswered requests of more than largeMessageBytes or largeBatchCalls.
 	// The smaller ones have a second budget of that size, so that large requests cannot get them refused.
+	// The parameters of subscriptions have a third.
 	MaxBufferedRequestBytes int `toml:"max_buffered_request_bytes"`
 	MaxBatchCalls           int `toml:"max_batch_calls"`
 	MaxNestingDepth         int `toml:"max_nesting_depth"`
@@ -20,8 +21,8 @@ type Limits struct {
 	MaxConnections     int `toml:"max_connections"`
 	MaxWaitingPayments int `toml:"max_waiting_payments"`
 	MaxWaitingReads    int `toml:"max_waiting_reads"`
-	// MaxBufferedResponseBytes bounds the memory of all unsent responses. Above it a large result is
-	// refused, and the server reads no further request from a WebSocket that has a backlog.
+	// MaxBufferedResponseBytes bounds the memory of all unsent responses and notifications. Above it a large result is
+	// refused, a WebSocket that has a backlog is read no further, and a notification closes it.
 	MaxBufferedResponseBytes int `toml:"max_buffered_response_bytes"`
 	// MaxConnectionQueueBytes bounds the unsent bytes of one WebSocket. Above it the server reads no
 	// further request from the connection, and a notification closes it.

@@ -22,8 +22,9 @@ func newMetrics(server *Server) metrics {
 	}{
 		{"waiting_reads", "Unanswered calls other than payments.", []*Budget{server.waitingCalls[classRead], server.pairedCalls}},
 		{"waiting_payments", "Unanswered payment calls.", []*Budget{server.waitingCalls[classPayment]}},
-		{"buffered_request_bytes", "Bytes of unanswered requests above 1 KiB, and of batches.", []*Budget{server.requestBytes, server.smallRequestBytes}},
-		{"buffered_response_bytes", "Bytes of large unsent results.", []*Budget{server.responseBytes}},
+		{"buffered_request_bytes", "Bytes of unanswered requests and of subscriptions above 1 KiB, and of batches.",
+			[]*Budget{server.requestBytes, server.smallRequestBytes, server.filterBytes}},
+		{"buffered_response_bytes", "Bytes of large unsent results, and of unsent notifications.", []*Budget{server.responseBytes}},
 		{"websocket_connections", "Open WebSocket connections.", []*Budget{server.webSockets}},
 		{"subscriptions", "Active subscriptions.", []*Budget{server.subscriptions}},
 	} {

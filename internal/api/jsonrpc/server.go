@@ -111,7 +111,9 @@ type Server struct {
 	responseBytes *Budget
 	webSockets    *Budget
 	subscriptions *Budget
-	budgetCount   int
+	// filterBytes counts the parameters of the subscriptions that have more than freeMessageBytes.
+	filterBytes *Budget
+	budgetCount int
 
 	// draining ends when Shutdown starts, drained when no call is left or Shutdown's context has ended.
 	draining      context.Context
@@ -154,6 +156,7 @@ func NewServer(options Options) *Server {
 	// A client's WebSockets have a limit of their own.
 	server.webSockets = server.newBudget("max_connections", limits.MaxConnections, limits.MaxConnections)
 	server.subscriptions = server.NewClientBudget("max_subscriptions", limits.MaxSubscriptions)
+	server.filterBytes = server.NewClientBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes)
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.drained, server.endDraining = context.WithCancel(context.Background())
 	server.callContext, server.cancelCalls = context.WithCancel(context.Background())

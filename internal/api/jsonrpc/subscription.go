@@ -17,6 +17,8 @@ type Subscription struct {
 	id   string
 	// envelope is a notification without its payload.
 	envelope frame
+	// filterBytes is its part of Server.filterBytes.
+	filterBytes int
 	// isRemoved is guarded by conn.mu.
 	isRemoved bool
 	ctx       context.Context
@@ -63,6 +65,14 @@ func (c *Call) subscribeWithID(id string, envelope frame, run func(*Subscription
 	if refusal := conn.session.acquire(conn.server.subscriptions, 1); refusal != nil {
 		return nil, refusal
 	}
+	// What a handler keeps of the parameters is smaller than their JSON.
+	if byteCount := len(c.request.params); byteCount > freeMessageBytes {
+		if refusal := conn.session.acquire(conn.server.filterBytes, byteCount); refusal != nil {
+			conn.session.release(conn.server.subscriptions, 1)
+			return nil, refusal
+		}
+		subscription.filterBytes = byteCount
+	}
 	subscription.ctx, subscription.cancel = context.WithCancel(conn.ctx)
 	conn.mu.subscriptions[subscription.id] = subscription
 	c.subscription = subscription
@@ -105,11 +115,18 @@ func (c *Conn) removeSubscription(id string) bool {
 	subscription, found := c.mu.subscriptions[id]
 	if found {
 		delete(c.mu.subscriptions, id)
-		c.session.release(c.server.subscriptions, 1)
+		subscription.releaseBudgets()
 		subscription.isRemoved = true
 		subscription.cancel()
 	}
 	return found
+}
+
+func (s *Subscription) releaseBudgets() {
+	s.conn.session.release(s.conn.server.subscriptions, 1)
+	if s.filterBytes > 0 {
+		s.conn.session.release(s.conn.server.filterBytes, s.filterBytes)
+	}
 }
 
 // ID returns the id that the client received, without quotes.
@@ -130,16 +147,26 @@ func (s *Subscription) UseBinaryMessages(prefix []byte) {
 	s.envelope = frame{opCode: ws.OpBinary, prefix: string(prefix)}
 }
 
-// Notify queues a notification whose params.result is payload. It does not block. The payload is
-// referenced, not copied: many subscriptions may share it, and nobody may modify it. It returns ErrClosed
-// if the subscription has ended. If more than Limits.MaxConnectionQueueBytes are queued already, it closes
-// the connection and returns ErrClosed.
-func (s *Subscription) Notify(payload []byte) error { return s.send(payload, flushByWriter) }
+// Notify queues a notification whose params.result is payload, which nobody may modify afterwards. It does not block.
+// It returns ErrClosed if the subscription has ended. If more than Limits.MaxConnectionQueueBytes are queued already,
+// or the response budget has no room, it closes the connection and returns ErrClosed.
+func (s *Subscription) Notify(payload []byte) error {
+	return s.send(payload, cap(payload), flushByWriter)
+}
 
 // Queue is Notify, but leaves the write to the caller's next Conn.Flush.
-func (s *Subscription) Queue(payload []byte) error { return s.send(payload, flushByCaller) }
+func (s *Subscription) Queue(payload []byte) error {
+	return s.send(payload, cap(payload), flushByCaller)
+}
 
-func (s *Subscription) send(payload []byte, mode flushMode) error {
+// NotifyShared is Notify for a payload that all subscribers get, so that the response budget counts only its frame.
+func (s *Subscription) NotifyShared(payload []byte) error { return s.send(payload, 0, flushByWriter) }
+
+// QueueShared is Queue for such a payload.
+func (s *Subscription) QueueShared(payload []byte) error { return s.send(payload, 0, flushByCaller) }
+
+// send charges every notification. ownBytes is the memory that only this one keeps.
+func (s *Subscription) send(payload []byte, ownBytes int, mode flushMode) error {
 	conn := s.conn
 	if limit := conn.server.options.Limits.MaxConnectionQueueBytes; conn.QueuedBytes() > limit {
 		conn.Close(fmt.Sprintf("the reader is too slow: max_connection_queue_bytes is %d", limit))
@@ -147,10 +174,51 @@ func (s *Subscription) send(payload []byte, mode flushMode) error {
 	}
 	frame := s.envelope
 	frame.payload, frame.length = payload, len(frame.prefix)+len(payload)+len(frame.suffix)
+	frame.chargedBytes = ownBytes + frameMemoryBytes
+	if err := conn.HoldBytes(frame.chargedBytes); err != nil {
+		return err
+	}
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
 	if s.isRemoved || !conn.enqueueLocked(frame, mode) {
+		frame.release(conn.session)
 		return ErrClosed
 	}
 	return nil
 }
+
+// HoldBytes takes room in the response budget for notifications, until ReleaseBytes. A handler calls it for those
+// that it keeps before it queues them. Without room it closes the connection and returns ErrClosed.
+func (c *Conn) HoldBytes(byteCount int) error {
+	if c.session.acquireUnsent(byteCount) == nil {
+		return nil
+	}
+	c.Close(fmt.Sprintf("the reader is too slow: max_buffered_response_bytes is %d", c.server.responseBytes.limit))
+	return ErrClosed
+}
+
+// ReleaseBytes returns the room of HoldBytes.
+func (c *Conn) ReleaseBytes(byteCount int) { c.session.release(c.server.responseBytes, byteCount) }
+
+// maxTurnBacklogBytes is the backlog of a connection at which RunInTurn waits.
+const maxTurnBacklogBytes = 256 << 10
+
+// RunInTurn calls produce, which builds notifications, once no other subscription of the connection does and its
+// client has read most earlier ones. So many subscriptions take no more memory or CPU time at once than one.
+func (s *Subscription) RunInTurn(produce func() error) error {
+	s.conn.notifierTurn.Lock()
+	defer s.conn.notifierTurn.Unlock()
+	if err := s.conn.WaitForDrain(s.ctx, maxTurnBacklogBytes); err != nil {
+		return err
+	}
+	if s.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return produce()
+}
+
+// AcquireComputeSlot is Call.AcquireComputeSlot within RunInTurn. ReleaseComputeSlot must follow once.
+func (s *Subscription) AcquireComputeSlot() { s.conn.session.acquireComputeSlot() }
+
+// ReleaseComputeSlot returns the slot of AcquireComputeSlot.
+func (s *Subscription) ReleaseComputeSlot() { <-s.conn.server.computeSlots }

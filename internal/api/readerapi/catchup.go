@@ -96,6 +96,13 @@ func (s *subscriber) deliverWindow(ctx context.Context) (stepOutcome, error) {
 	if errors.Is(err, errWindowFull) {
 		outcome.next, outcome.hasMore, err = window.events[len(window.events)-1].after, true, nil
 	}
+	// A large window has a budget of its own.
+	if conn := s.subscription.Conn(); s.feed.stream.format == formatPayments && !window.isLarge {
+		if err := conn.HoldBytes(window.byteCount); err != nil {
+			return stepOutcome{}, err
+		}
+		defer conn.ReleaseBytes(window.byteCount)
+	}
 	for _, next := range window.events {
 		if err := s.sendEvent(ctx, next, outcome.isBudgeted); err != nil {
 			return stepOutcome{}, err
@@ -147,7 +154,8 @@ func (s *subscriber) sendEvent(ctx context.Context, next event, isBudgeted bool)
 	}
 	history.metrics.catchUpBytes.Add(float64(len(next.payload)))
 	s.at = next.after
-	err := s.subscription.Queue(next.payload)
+	// The events of a sequence are shared through the cache.
+	err := s.queuePayload(next.payload, s.feed.stream.format != formatPayments)
 	if s.subscription.Conn().QueuedBytes() >= catchUpWriteBytes {
 		s.flush()
 	}

@@ -248,9 +248,9 @@ func (f *feed) writeQueued() {
 }
 
 // queueLocked queues a frame for writeQueued.
-func (f *feed) queueLocked(reader *subscriber, payload []byte) {
-	// Queue fails only after the subscription has ended, and remove follows.
-	if reader.subscription.Queue(payload) == nil && reader.listedRound != f.round {
+func (f *feed) queueLocked(reader *subscriber, payload []byte, isShared bool) {
+	// It fails only after the subscription has ended, and remove follows.
+	if reader.queuePayload(payload, isShared) == nil && reader.listedRound != f.round {
 		reader.listedRound, reader.roundBytes, f.unwritten = f.round, 0, append(f.unwritten, reader.subscription.Conn())
 	}
 	reader.roundBytes += len(payload)
@@ -287,9 +287,13 @@ func (f *feed) broadcastLocked(next event) error {
 	for reader := range f.mu.members.selectRecipients(next.payment) {
 		payload := next.payload
 		if next.encodeFor != nil {
+			// The shared payload has the transfers of all members. One that leaves, or has ended, gets nothing.
+			if f.checkOverflowLocked(reader) || reader.subscription.Context().Err() != nil {
+				continue
+			}
 			payload = next.encodeFor(reader.addresses)
 		}
-		f.deliverLocked(reader, payload, next.after)
+		f.deliverLocked(reader, payload, f.stream.format != formatPayments, next.after)
 		byteCount += len(payload)
 	}
 	f.service.metrics.liveBytes.Add(float64(byteCount))
@@ -298,7 +302,8 @@ func (f *feed) broadcastLocked(next event) error {
 	return nil
 }
 
-func (f *feed) deliverLocked(member *subscriber, payload []byte, after position) {
+// checkOverflowLocked reports whether member must miss the next event, and so leave the feed.
+func (f *feed) checkOverflowLocked(member *subscriber) bool {
 	switch {
 	case member.isOverflowed:
 	case member.isWithholding():
@@ -307,8 +312,13 @@ func (f *feed) deliverLocked(member *subscriber, payload []byte, after position)
 	case member.hasFullQueue() || f.isBurstLocked(member):
 		member.isOverflowed, member.isBusy = true, true
 		f.mu.overflowed = append(f.mu.overflowed, member)
-	default:
-		f.queueLocked(member, payload)
+	}
+	return member.isOverflowed
+}
+
+func (f *feed) deliverLocked(member *subscriber, payload []byte, isShared bool, after position) {
+	if !f.checkOverflowLocked(member) {
+		f.queueLocked(member, payload, isShared)
 		member.at = after
 	}
 }
@@ -366,12 +376,12 @@ func (f *feed) sendHeartbeatsLocked(now time.Time) {
 		for reader := range shard {
 			switch isWithholding := reader.isWithholding(); {
 			case reader.isMember() && !isWithholding:
-				f.deliverLocked(reader, withCheckpoint, f.mu.at)
+				f.deliverLocked(reader, withCheckpoint, true, f.mu.at)
 			case reader.hasFullQueue():
 			case isWithholding:
-				f.queueLocked(reader, f.encoding.encodeHeartbeat(f.mu.current.withoutPreconfirmations(), ""))
+				f.queueLocked(reader, f.encoding.encodeHeartbeat(f.mu.current.withoutPreconfirmations(), ""), false)
 			default:
-				f.queueLocked(reader, plain)
+				f.queueLocked(reader, plain, true)
 			}
 		}
 	}

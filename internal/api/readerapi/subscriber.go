@@ -78,3 +78,11 @@ func (s *subscriber) disconnect(reason, message string) {
 // isWithholding reports whether the subscriber is a light gateway without the log. It then gets the events of a
 // snapshot that is not preconfirming, so it cannot be a member of the feed.
 func (s *subscriber) isWithholding() bool { return s.subscription.Conn().WithholdsPreconfirmations() }
+
+// queuePayload takes isShared for a payload whose memory does not grow with the number of its readers.
+func (s *subscriber) queuePayload(payload []byte, isShared bool) error {
+	if isShared {
+		return s.subscription.QueueShared(payload)
+	}
+	return s.subscription.Queue(payload)
+}

@@ -46,6 +46,7 @@ type api struct {
 	longVoidReads          *lookupguard.Queue
 	logQueries             *lookupguard.Queue
 	filterCalls            *lookupguard.Queue
+	streamBlockLoads       *lookupguard.Queue
 	logIndexes             *logIndexCache
 	gasUsed                *gasUsedReader
 	largestBlock           atomic.Pointer[largestBlock]
@@ -65,12 +66,13 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	}
 	a := &api{
 		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend), gasUsed: newGasUsedReader(backend),
-		blockLoads:    lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
-		listings:      lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
-		logQueries:    lookupguard.NewQueue("reads of logs", maxLogQueryCount, maxLogQueryCount/2),
-		filterCalls:   lookupguard.NewQueue("reads of filters", maxFilterCallCount, maxFilterCallCount/4),
-		logIndexes:    newLogIndexCache(),
-		longVoidReads: lookupguard.NewQueue("reads of long ranges of voids", maxLongVoidReadCount, maxLongVoidReadCount/2),
+		blockLoads:       lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
+		listings:         lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
+		logQueries:       lookupguard.NewQueue("reads of logs", maxLogQueryCount, maxLogQueryCount/2),
+		filterCalls:      lookupguard.NewQueue("reads of filters", maxFilterCallCount, maxFilterCallCount/4),
+		streamBlockLoads: lookupguard.NewQueue("reads of old blocks for subscriptions", maxStreamLoadCount, 1),
+		logIndexes:       newLogIndexCache(),
+		longVoidReads:    lookupguard.NewQueue("reads of long ranges of voids", maxLongVoidReadCount, maxLongVoidReadCount/2),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
 			Name: "zanzibar_preconfirmation_latency_seconds",
 			Help: "Time from the arrival of eth_sendRawTransactionSync to its preconfirmed or final receipt.",

@@ -32,7 +32,9 @@ type headStream struct {
 
 func (a *api) newHeadStream(isProvisional bool) *headStream {
 	stream := &headStream{api: a, isProvisional: isProvisional, name: "newHeads"}
-	stream.notify = func(seal *chain.Entry) error { return stream.subscription.Notify(a.heads.encodeHeader(seal.Seal())) }
+	stream.notify = func(seal *chain.Entry) error {
+		return stream.subscription.NotifyShared(a.heads.encodeHeader(seal.Seal()))
+	}
 	stream.hasFreshStart = stream.isViewCurrent()
 	stream.sentView = a.getHeldView()
 	stream.published, _ = chainview.GetPublishedSeal(a.backend)

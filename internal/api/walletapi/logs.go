@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -41,6 +42,8 @@ type logQuery struct {
 
 	buffer                               []byte
 	logCount, scannedCount, listingCount int
+	// listedLogCount and listedBytes count the listedLogs that are not in buffer yet.
+	listedLogCount, listedBytes int
 }
 
 func (a *api) getLogs(call *jsonrpc.Call) ([]byte, error) {
@@ -207,8 +210,11 @@ func (q *logQuery) scanBlock(seal *chain.Entry) error {
 }
 
 // readListings adds the logs of the blocks from first up to, and excluding, end.
+//
+// It keeps only the encoded logs of each page, because a payment may be a hundred times as large.
 func (q *logQuery) readListings(end uint64) error {
-	var records []chainview.PaymentRecord
+	var listed []listedLogs
+	seen := map[chain.Slot]bool{}
 	for _, party := range q.filter.parties {
 		listing := &listingQuery{address: party}
 		for start, isComplete := (chain.Slot{Block: q.first}), false; !isComplete; {
@@ -228,73 +234,80 @@ func (q *logQuery) readListings(end uint64) error {
 				return q.newRangeError(min(start.Block, (q.first+q.last+1)/2),
 					"reads more than %d payments of its addresses", maxListedPaymentCount)
 			}
-			records = append(records, slices.DeleteFunc(page, q.lacksLogs)...)
+			if listed, err = q.encodePage(listed, page, seen); err != nil {
+				return err
+			}
 		}
 	}
-	compareSlots := func(a, b chainview.PaymentRecord) int { return a.Slot.Compare(b.Slot) }
-	slices.SortFunc(records, compareSlots)
-	records = slices.CompactFunc(records, func(a, b chainview.PaymentRecord) bool { return a.Slot == b.Slot })
-	for index := range records {
-		if err := q.addLogs(&records[index]); err != nil {
+	slices.SortFunc(listed, func(a, b listedLogs) int { return a.slot.Compare(b.slot) })
+	for _, next := range listed {
+		if err := q.countLogs(next.slot.Block, next.count); err != nil {
 			return err
 		}
+		q.buffer = append(appendSeparator(q.buffer), next.encoded...)
 	}
-	return nil
+	q.listedBytes = 0
+	return q.reserveMemory()
 }
 
-func (q *logQuery) lacksLogs(record chainview.PaymentRecord) bool {
-	for range q.filter.iterateLogs(record.Payment) {
-		return false
+// listedLogs is the selected logs of one payment.
+type listedLogs struct {
+	slot  chain.Slot
+	count int
+	// encoded has commas between the logs.
+	encoded []byte
+}
+
+// encodePage appends the logs of those payments of page that are not in seen, and adds the payments to it.
+func (q *logQuery) encodePage(
+	listed []listedLogs, page []chainview.PaymentRecord, seen map[chain.Slot]bool,
+) ([]listedLogs, error) {
+	defer q.call.ReleaseComputeSlot()
+	if err := q.call.AcquireComputeSlot(); err != nil {
+		return nil, err
 	}
-	return true
+	for index := range page {
+		record := &page[index]
+		if seen[record.Slot] {
+			continue
+		}
+		seen[record.Slot] = true
+		next := listedLogs{slot: record.Slot}
+		// Past the limit, the logs are only counted, to find the block at which the range must end.
+		isEncoded := q.listedLogCount <= maxLogCount || q.first == q.last
+		for logIndex, log := range q.filter.iterateLogs(record.Payment) {
+			next.count++
+			if isEncoded {
+				next.encoded = append(appendLog(next.encoded, record, logIndex, log), ',')
+			}
+		}
+		if next.count > 0 {
+			q.listedLogCount += next.count
+			q.listedBytes += cap(next.encoded)
+			next.encoded = bytes.TrimSuffix(next.encoded, []byte(","))
+			listed = append(listed, next)
+		}
+	}
+	return listed, q.reserveMemory()
+}
+
+// reserveMemory charges what the query holds so far, so that a result which would be refused is not built.
+func (q *logQuery) reserveMemory() error { return q.call.ReserveResult(cap(q.buffer) + q.listedBytes) }
+
+func (q *logQuery) countLogs(block uint64, count int) error {
+	q.logCount += count
+	if q.logCount > maxLogCount && q.first < q.last {
+		return q.newRangeError(block, "returned more than %d results", maxLogCount)
+	}
+	return nil
 }
 
 func (q *logQuery) addLogs(record *chainview.PaymentRecord) error {
 	for logIndex, log := range q.filter.iterateLogs(record.Payment) {
-		q.logCount++
-		if q.logCount > maxLogCount && q.first < q.last {
-			return q.newRangeError(record.Slot.Block, "returned more than %d results", maxLogCount)
+		if err := q.countLogs(record.Slot.Block, 1); err != nil {
+			return err
 		}
 		q.buffer = appendLog(appendSeparator(q.buffer), record, logIndex, log)
 	}
-	return nil
-}
-
-// isViewRecent reports whether the held view is at most a brief outage old.
-func (a *api) isViewRecent() bool {
-	freshness := a.backend.GetFreshness()
-	return !freshness.Behind && (freshness.Recent || freshness.IsAccepting())
-}
-
-// newLogStream returns a logs subscription. It has the logs of final blocks on every path, so it removes none.
-//
-// It may omit no block, so it starts after the held view. That view must be recent, or the subscriber
-// would get old logs as new ones.
-func (a *api) newLogStream(filter *logFilter) (*headStream, error) {
-	if !a.isViewRecent() {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, staleHeadsReason)
-	}
-	stream := a.newHeadStream(false)
-	stream.hasFreshStart = true
-	stream.name = "logs"
-	stream.notify = func(seal *chain.Entry) error {
-		if !hasLogs(seal) {
-			return nil
-		}
-		final, err := a.backend.GetFinalBlock(stream.subscription.Context(), seal.Block)
-		if err != nil {
-			return err
-		}
-		block := buildSealedBlock(final.Entries, chainview.StatusFinal)
-		for index, payment := range a.logIndexes.iterateCandidates(a.getHeldView(), block, filter) {
-			record := block.buildRecord(index, payment)
-			for logIndex, log := range filter.iterateLogs(payment) {
-				if err := stream.subscription.Notify(appendLog(nil, &record, logIndex, log)); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}
-	return stream, nil
+	return q.reserveMemory()
 }

@@ -26,6 +26,8 @@ const (
 	// repeatWindow is how long after a payment the same bytes may be another purchase. ethers signs with a nonce and
 	// fees that it has cached for up to 250 ms, and the rest is slack. It is a client's time, so it does not scale.
 	repeatWindow = time.Second
+	// maxUnreservedReceiptBytes is the size up to which a receipt takes its room in the response budget once it is encoded.
+	maxUnreservedReceiptBytes = 16 << 10
 )
 
 // A repeat gets a receipt that ends with duplicateMark, or an error that starts with alreadyKnownText.
@@ -170,7 +172,15 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 			return
 		}
 		shown := newSubmitterVisibility(s.call.Grant(), record.Payment)
-		buffer := s.call.GetResultBuffer(estimateReceiptBytes(record.Payment))
+		expectedBytes := estimateReceiptBytes(record.Payment)
+		// A refused receipt of many calls is not worth encoding.
+		if expectedBytes > maxUnreservedReceiptBytes {
+			if err := s.call.ReserveResult(expectedBytes); err != nil {
+				s.call.Finish(nil, err)
+				return
+			}
+		}
+		buffer := s.call.GetResultBuffer(expectedBytes)
 		receipt := appendVisibleReceipt(buffer, &record, baseFee, shown)
 		if record.IsRepeat {
 			receipt = append(receipt[:len(receipt)-len("}")], duplicateMark...)

@@ -56,14 +56,17 @@ func (m *Machine) handleDelegated(now monotime.Time, submit *wire.Submit) {
 	}
 }
 
-// adoptDelegatedOrigin gives the first copy of p the origin of its oldest call, if a producer has delegated that.
+// adoptDelegatedOrigin gives the first copy of p the origin of its oldest call, if a producer has delegated that
+// or it has a request tag. own is this node's origin.
 // The call that began the tracking may have ended, and with this node's origin no call would then be the original.
-func (p *payment) adoptDelegatedOrigin() {
+func (p *payment) adoptDelegatedOrigin(own chain.Origin) {
 	if p.forwardedAt != 0 || p.knownOrigin != (chain.Origin{}) || len(p.waiters) == 0 {
 		return
 	}
 	if origin := p.waiters[0].DelegatedOrigin; origin != nil {
 		p.knownOrigin = *origin
+	} else if tag := p.waiters[0].RequestTag; tag != 0 {
+		p.knownOrigin = chain.Origin{Role: own.Role, Index: own.Index, Incarnation: tag}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // ResolveStatus is a function of the LocalStatus, so equal ones take the same steps, and are answered in the same order.
@@ -37,6 +38,24 @@ func TestHiddenIntentIDHasTheLocalStatusOfAnAbsentHash(t *testing.T) {
 	// A displaced payment has a status, but no payment in its record.
 	fork.OpenSoloEpoch()
 	fork.OpenQuorumEpoch()
+	g.finalizeFork(fork)
+	require.True(t, g.replica.WasAccepted(hash))
+	requireHidden := func() {
+		require.Equal(t, g.GetLocalStatus(g.now, common.Hash{8}),
+			g.GetLocalStatusInScope(g.now, intentID, chainview.IntentScope{IsRestricted: true}))
+	}
+	requireHidden()
+	require.Equal(t, g.GetLocalStatus(g.now, hash), g.GetLocalStatus(g.now, intentID))
+
+	fork.AddNotices(chain.Notice{Hash: hash, Rejection: "account is frozen", Sender: sender, IntentID: intentID})
+	g.finalizeFork(fork)
+	requireHidden()
+	require.Equal(t, chainview.StatusRejected, g.GetLocalStatus(g.now, intentID).Record.Status)
+	require.Equal(t, g.GetLocalStatus(g.now, hash), g.GetLocalStatus(g.now, intentID))
+}
+
+// finalizeFork seals fork, which continues an entry before g.committed, and reports it as committed.
+func (g *orderTest) finalizeFork(fork *chainfixture.Branch) {
 	fork.Seal()
 	for _, entry := range fork.Entries[g.committed.Sequence:] {
 		g.deliver(&wire.Append{Entry: entry})
@@ -47,7 +66,4 @@ func TestHiddenIntentIDHasTheLocalStatusOfAnAbsentHash(t *testing.T) {
 		},
 	})
 	g.Step(g.now)
-	require.True(t, g.replica.WasAccepted(hash))
-	require.Equal(t, g.GetLocalStatus(g.now, common.Hash{8}),
-		g.GetLocalStatusInScope(g.now, intentID, chainview.IntentScope{IsRestricted: true}))
 }

@@ -15,6 +15,8 @@ import (
 //   - A batch records the origin of each payment: the process whose copy was sequenced.
 //   - A node that submits a payment for another node, or again after it has lost a slot, keeps that origin.
 //   - The original is the first call that succeeds at that process.
+//   - A load balancer repeats a call whose answer is lost. So a call with a request tag puts that into the origin, in
+//     place of the incarnation, and each attempt with the same tag is the original, on any node.
 
 const (
 	// arrivalResolution is the greatest error of a time from arrivalLog.
@@ -75,6 +77,9 @@ func (t *tracker) completeSuccess(now monotime.Time, p *payment, w waiter, recor
 	hasSlot := record.Slot != chain.Slot{}
 	p.hasOriginal = p.hasOriginal || hasSlot && record.Slot.Block <= p.finalHeightAtStart
 	record.IsRepeat = p.hasOriginal || p.knownOrigin != t.origin || w.DelegatedOrigin != nil
+	if w.RequestTag != 0 && w.RequestTag == p.knownOrigin.Incarnation {
+		record.IsRepeat = false
+	}
 	p.hasOriginal = p.hasOriginal || !record.IsRepeat
 	if record.IsRepeat && hasSlot {
 		record.RepeatDelay = max(w.startedAt-t.arrivals.getArrivalTime(now, record.Slot), 0)

@@ -89,7 +89,7 @@ func (r *router) sendQueued(now monotime.Time) {
 			if t.queued[0] = nil; p.stage != stageQueued {
 				continue
 			}
-			p.adoptDelegatedOrigin()
+			p.adoptDelegatedOrigin(r.origin)
 			p.forwardedAt = cmp.Or(p.forwardedAt, now)
 			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf, AttemptID: p.getAttemptID()}
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted

@@ -39,10 +39,11 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 }
 
 // GetLocalStatusInScope is GetLocalStatus, with the status of an absent hash for an intent ID outside scope.
-func (m *Machine) GetLocalStatusInScope(now monotime.Time, hash common.Hash, scope chainview.IntentScope) LocalStatus {
+func (m *Machine) GetLocalStatusInScope(now monotime.Time, key common.Hash, scope chainview.IntentScope) LocalStatus {
 	local := LocalStatus{UnindexedHeight: m.replica.GetUnindexedHeight(), Proofs: m.GetProofs(), view: m.replica.View()}
 	freshness := local.Proofs.Evaluate(now)
-	if m.replica.IsHiddenIntent(hash, scope) {
+	hash, isHidden := m.replica.ResolveKey(key, scope)
+	if isHidden {
 		local.Record.Status = chainview.StatusUnknown
 		local.IsComplete = local.UnindexedHeight == 0
 	} else {
@@ -51,7 +52,8 @@ func (m *Machine) GetLocalStatusInScope(now monotime.Time, hash common.Hash, sco
 	local.Record.FinalHeight = local.view.Final.Block
 	local.Record.FinalTimestamp = local.view.Final.Seal().Header.Time
 	local.Record.HasQuorum = freshness.Final
-	if p := m.tracker.byHash[hash]; local.Record.Status == chainview.StatusUnknown && p != nil && p.wasStored {
+	local.Record.IsUnstored = local.Record.Status == chainview.StatusProvisional && !m.replica.IsStored(local.Record.Slot)
+	if p := m.tracker.byHash[key]; local.Record.Status == chainview.StatusUnknown && p != nil && p.wasStored {
 		local.Record.Status = chainview.StatusAccepted
 	}
 	return local

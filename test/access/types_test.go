@@ -134,6 +134,14 @@ func (p *typedPayments) checkSplit(t *testing.T) {
 	intentID := envelope.ComputeIntentID(content.ComputeSenderDigest(), buyer)
 	assert.Equal(t, "unknown", p.call(t, stranger, "zanzibar_getTransactionStatus", intentID).Get("result.status").Str)
 	assert.Equal(t, "null", p.call(t, stranger, "eth_getTransactionReceipt", intentID).Get("result").Raw)
+	// A shop that credits each hash once must not take it for a second payment.
+	assert.Equal(t, "final", p.call(t, buyer, "zanzibar_getTransactionStatus", intentID).Get("result.status").Str)
+	for _, method := range []string{
+		"eth_getTransactionReceipt", "eth_getTransactionByHash", "eth_getRawTransactionByHash",
+		"zanzibar_getPaymentProof", "zanzibar_getPreconfirmation",
+	} {
+		assert.Equal(t, "null", p.call(t, buyer, method, intentID).Get("result").Raw, method)
+	}
 }
 
 // checkViews requires the same refusal for a stranger, whether or not the state has what the call asks for.

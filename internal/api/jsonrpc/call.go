@@ -23,6 +23,8 @@ type Call struct {
 	exchange *exchange
 	method   *method
 	stage    Stage
+	// index is the call's position in its batch.
+	index int32
 	// waitingBudget is the budget that Finish releases, or nil.
 	waitingBudget *Budget
 	// body is the encoded result, or the error object if hasFailed.

@@ -16,6 +16,8 @@ const (
 	failoverHeader = "Zanzibar-Failover"
 	// requestStartHeader is "t=" and the Unix time, in seconds, at which a balancer received the request.
 	requestStartHeader = "X-Request-Start"
+	// requestIDHeader differs for each request of a client, and is the same in all of a balancer's attempts at it.
+	requestIDHeader = "Zanzibar-Request-Id"
 	// maxProxyDelay bounds the effect of a balancer's wrong clock.
 	maxProxyDelay = time.Minute
 )
@@ -49,6 +51,8 @@ type proxyState struct {
 	delay time.Duration
 	// startSeconds is that time on the proxy's clock, or 0.
 	startSeconds float64
+	// requestID is the value of requestIDHeader. It points into the request.
+	requestID []byte
 }
 
 // HandleServiceLevel registers the function that reports the node's level. It must not block.
@@ -73,6 +77,7 @@ func parseProxyState(header *fasthttp.RequestHeader, path apiPath) (state proxyS
 		return state, true
 	}
 	state.isRetrying = true
+	state.requestID = header.Peek(requestIDHeader)
 	state.requiredLevel, isValid = failoverLevels[string(value)]
 	if path == pathProvisional {
 		state.requiredLevel = min(state.requiredLevel, LevelStale)

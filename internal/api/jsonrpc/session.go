@@ -216,6 +216,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 	for index := range exchange.calls {
 		call := &exchange.calls[index]
 		call.exchange = exchange
+		call.index = int32(index)
 		if exchange.isBatch && !hasPayment {
 			method := s.server.methods[call.request.method]
 			hasPayment = method != nil && method.class == classPayment

@@ -35,7 +35,7 @@ type Source interface {
 // Guard is safe for concurrent use. Until Follow runs it knows no payment.
 type Guard struct {
 	queue *Queue
-	// isPrivate is set if lookups may have a restricted chainview.IntentScope.
+	// isPrivate is set if lookups may have a chainview.IntentScope with senders.
 	isPrivate bool
 
 	mu struct {
@@ -134,14 +134,14 @@ func (g *Guard) GetPresence(hash common.Hash, through uint64) Presence {
 // GetPresenceInScope is GetPresence for a lookup that finds only the intent IDs of scope.
 func (g *Guard) GetPresenceInScope(hash common.Hash, through uint64, scope chainview.IntentScope) Presence {
 	senders := scope.Senders
-	if !scope.IsRestricted || !g.isPrivate {
+	if !scope.IsRestricted {
 		senders = []common.Address{{}}
 	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	mayBeIntent := func(sender common.Address) bool {
 		// A token for the zero address must not get the key of all senders.
-		isAllowed := sender != common.Address{} || !scope.IsRestricted || !g.isPrivate
+		isAllowed := sender != common.Address{} || !scope.IsRestricted
 		return isAllowed && g.mu.filter.mayContainPrefix(getIntentPrefix(&hash, &sender))
 	}
 	switch {

@@ -65,6 +65,11 @@ func (a *api) getEncodedBlock(call *jsonrpc.Call, selector blockSelector, encodi
 	if reference == nil {
 		return nil, err
 	}
+	if encoding == encodingReceipts && reference.status == chainview.StatusProvisional {
+		if err := a.waitUntilStored(call, reference); err != nil {
+			return nil, err
+		}
+	}
 	load := &blockLoad{api: a, call: call}
 	defer load.finish()
 	return a.blocks.getEncoded(reference, encoding, func() (*blockContents, error) {

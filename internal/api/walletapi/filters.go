@@ -155,7 +155,7 @@ func (f filterAPI) getFilterChanges(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	tag := call.GetRequestTag()
-	if cursor.PreviousBlock > 0 && cursor.RequestTag == tag {
+	if tag != 0 && cursor.RequestTag == tag {
 		return f.repeatPoll(call, filter, cursor)
 	}
 	view := f.getHeldView()

@@ -134,3 +134,29 @@ func TestTimeInABalancerCountsTowardALongSyncTimeout(t *testing.T) {
 		require.Equal(t, test.expected, deductProxyDelay(test.timeout, test.proxyDelay), "%+v", test)
 	}
 }
+
+func TestOnlyAttemptsAtOneCallShareARequestTag(t *testing.T) {
+	node := startTestNode(t)
+	send := formatCall(methodSend, fmt.Sprintf(`"%#x"`, node.addPayment().Raw))
+	readTags := func(body string, headers ...string) (tags []uint32) {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			for range strings.Count(body, methodSend) {
+				submission := <-node.submissions
+				tags = append(tags, submission.RequestTag)
+				submission.Done(chainview.PaymentRecord{}, nil)
+			}
+		}()
+		node.post("/", body, append(headers, "Zanzibar-Failover: stale", "X-Request-Start: t=1000.5")...)
+		<-done
+		return tags
+	}
+	first := readTags(send, "Zanzibar-Request-Id: a")
+	require.NotZero(t, first[0])
+	require.Equal(t, first, readTags(send, "Zanzibar-Request-Id: a"))
+	require.NotEqual(t, first, readTags(send, "Zanzibar-Request-Id: b"))
+	require.Zero(t, readTags(send)[0])
+	ofBatch := readTags("["+send+","+send+"]", "Zanzibar-Request-Id: a")
+	require.NotEqual(t, ofBatch[0], ofBatch[1])
+}

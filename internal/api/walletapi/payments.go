@@ -13,6 +13,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
+const methodGetStatus = "zanzibar_getTransactionStatus"
+
 // maxStatusAttempts bounds the reads of a payment whose view loses its quorum between the barrier and the read.
 const maxStatusAttempts = 3
 
@@ -73,6 +75,12 @@ func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
 	record, err := a.findPayment(call, chainview.DetailPosition)
 	if err == nil && isUnsettled(&record) && a.mayScanOversizedBlock(call) {
 		record, err = a.waitForSeal(call)
+	}
+	// viem takes a null receipt of a payment in a block for a failure, so the call waits for the disk.
+	for err == nil && isSealed(record.Status) && record.IsUnstored {
+		if err = a.pauseForStorage(call); err == nil {
+			record, err = a.findPayment(call, chainview.DetailPosition)
+		}
 	}
 	if err != nil || !isSealed(record.Status) {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
@@ -57,11 +58,14 @@ func (s *sendCall) finishWithRefusal(refusal *jsonrpc.Error) {
 	}
 }
 
+var sponsorRefusalText = envelope.ErrInvalid.Error() + ": feePayerSignature"
+
 // redactRefusal keeps the text that stock clients match, which precedes the first colon. A refusal for the fee
-// cap stays whole: it names no account, and the SDKs read the base fee and the finality from it.
+// cap stays whole: it names no account, and the SDKs read the base fee and the finality from it. So does one
+// for the sponsor's signature, whose second part is what marks it as temporary.
 func redactRefusal(message string) string {
 	reason, _, _ := strings.Cut(message, ":")
-	if reason == chain.ErrFeeCapTooLow.Error() {
+	if reason == chain.ErrFeeCapTooLow.Error() || strings.HasPrefix(message, sponsorRefusalText) {
 		return message
 	}
 	if suffix := " (" + rule.ErrRejected.Error() + ")"; reason != message && strings.HasSuffix(message, suffix) {

@@ -123,6 +123,12 @@ func (s *sendCall) parse() (err error) {
 	if s.submission.Payment, err = s.api.parsePayment(raw); err != nil {
 		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
 	}
+	// A tag costs a run in the batch, so only a call that a mark would fail has one.
+	if s.submission.Goal == chainview.GoalAccepted {
+		if tag := uint32(s.call.GetRequestTag()); tag != 0 && !hasFilledTip(s.submission.Payment) {
+			s.submission.RequestTag = tag
+		}
+	}
 	return s.api.checkFeeCap(s.submission.Payment)
 }
 

@@ -20,8 +20,17 @@ var waitLimits = [...]chainview.WaitLimit{
 func newRequest(call *jsonrpc.Call) *chainview.Request {
 	return &chainview.Request{
 		Context: call.Context(), ArrivalTime: call.ArrivalTime(), ConnectionID: call.ConnectionID(), WaitLimit: waitLimits[call.Stage()],
-		IntentScope: chainview.IntentScope{IsRestricted: !call.Grant().IsOperator(), Senders: call.Grant().ListAddresses()},
+		IntentScope: selectIntentScope(call),
 	}
+}
+
+// selectIntentScope lets only a status find an intent ID. A stock client does not compare the hash of a receipt or a
+// transaction with the one that it asked for, so it would take the intent ID for a second payment.
+func selectIntentScope(call *jsonrpc.Call) chainview.IntentScope {
+	if call.Method() != methodGetStatus {
+		return chainview.IntentScope{IsRestricted: true}
+	}
+	return chainview.IntentScope{IsRestricted: !call.Grant().IsOperator(), Senders: call.Grant().ListAddresses()}
 }
 
 // getHeldView returns the newest view, fresh or not.

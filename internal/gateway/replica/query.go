@@ -7,6 +7,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // IsLight reports whether the replica has no accounts to read. Its batches may be excerpts.
@@ -132,16 +133,23 @@ func (r *Replica) listVoidedSlots(hash common.Hash) []chain.Slot {
 	return slots
 }
 
-// IsHiddenIntent reports whether key is the intent ID of an applied or a displaced payment outside scope.
-func (r *Replica) IsHiddenIntent(key common.Hash, scope chainview.IntentScope) bool {
-	if !scope.IsRestricted {
-		return false
-	}
-	for _, list := range []*batchList{&r.index.slots.applied, &r.index.slots.displaced} {
-		if batch, row := list.find(&key); batch != nil {
-			sender, _ := batch.records.GetParties(row)
-			return !batch.records.HasHash(row, &key) && !scope.Includes(*sender)
+// ResolveKey returns the hash whose status is that of key, which may be an intent ID: that of the intent's applied
+// payment, else of a rejected one, else of a displaced one. isHidden is set for an intent ID outside scope.
+func (r *Replica) ResolveKey(key common.Hash, scope chainview.IntentScope) (hash common.Hash, isHidden bool) {
+	batch, row := r.index.slots.applied.find(&key)
+	if batch == nil {
+		for _, rejected := range r.chain.Ledger().ListRejectedHashes(key) {
+			// The rejection of a duplicate is no outcome of the intent, which the history has.
+			notice := r.findRejection(rejected)
+			if notice.Rejection != "" && rule.ParseExecutedHash(notice.Rejection) == (common.Hash{}) {
+				return rejected, !scope.Includes(notice.Sender)
+			}
 		}
+		batch, row = r.index.slots.displaced.find(&key)
 	}
-	return false
+	if batch == nil || batch.records.HasHash(row, &key) {
+		return key, false
+	}
+	sender, _ := batch.records.GetParties(row)
+	return batch.records.GetHash(row), !scope.Includes(*sender)
 }

@@ -38,7 +38,7 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 		var final *chainview.PaymentRecord
 		// The node is running, so the read cannot fail.
 		_ = b.readReplica(func(r *replica.Replica) {
-			if !r.IsHiddenIntent(hash, request.IntentScope) {
+			if _, isHidden := r.ResolveKey(hash, request.IntentScope); !isHidden {
 				final = r.GetCachedPayment(hash)
 			}
 		})
@@ -145,6 +145,9 @@ func (b *backend) askHolders(request chainview.Request, query *gateway.StatusQue
 		for _, holder := range holders {
 			go func() {
 				answer, err := b.askHolder(ctx, holder, hash)
+				if request.IntentScope.Hides(hash, answer.Payment) {
+					answer.Payment = nil
+				}
 				results <- result{holder, answer, err}
 			}()
 		}

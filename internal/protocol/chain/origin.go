@@ -16,7 +16,7 @@ type Origin struct {
 	// Role and Index are those of the node.
 	Role  uint8  `proto:"1"`
 	Index uint16 `proto:"2"`
-	// Incarnation is drawn at random at each start of the node.
+	// Incarnation is drawn at random at each start of the node. It may instead be the tag of a client's request.
 	Incarnation uint32 `proto:"3"`
 }
 

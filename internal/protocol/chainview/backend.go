@@ -87,6 +87,8 @@ type PaymentRecord struct {
 	// HasQuorum is set by GetPayment and Submit if a live quorum leader vouches for that view.
 	// Otherwise a majority elsewhere may know more.
 	HasQuorum bool
+	// IsUnstored is set by GetPayment for StatusProvisional until the block is known to be on a disk.
+	IsUnstored bool
 	// IsNewSoloView is set by GetPayment if the view lost its quorum only just now, so a quorum leader may be about to answer.
 	IsNewSoloView bool
 	// IsRepeat is set for a successful Submission if another one had the same bytes, and is the one that was paid.
@@ -118,6 +120,8 @@ type Submission struct {
 	AllowsSolo bool
 	// DelegatedOrigin is set if the client has called a producer that cannot reach the leader. It is that producer's.
 	DelegatedOrigin *chain.Origin
+	// RequestTag is 0, or the same on every node for all attempts that a load balancer makes at one call.
+	RequestTag uint32
 	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
 	ResponseIndex int
 	// ConnectionID identifies the client's connection, whose payments keep their order. It is 0 if there is none.

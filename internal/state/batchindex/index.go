@@ -30,7 +30,7 @@ type Index struct {
 	}
 }
 
-// FindPayment returns the payment with hash from a batch of list, which may be nil, or else nil.
+// FindPayment returns the payment with that hash or intent ID from a batch of list, which may be nil, or else nil.
 func (i *Index) FindPayment(list *List, hash common.Hash) *chain.Payment {
 	i.mu.Lock()
 	defer i.mu.Unlock()
@@ -64,7 +64,7 @@ func (i *Index) update(list *List) {
 	for _, batch := range list.Batches {
 		if !previous[batch] && !i.mu.batches[batch] {
 			for _, payment := range chain.IteratePayments([]*chain.Entry{batch}) {
-				i.mu.payments[payment.Hash] = indexedPayment{payment, i.mu.payments[payment.Hash].batchCount + 1}
+				i.countPayment(payment, 1)
 			}
 		}
 		i.mu.batches[batch] = true
@@ -72,11 +72,23 @@ func (i *Index) update(list *List) {
 	}
 	for batch := range previous {
 		for _, payment := range chain.IteratePayments([]*chain.Entry{batch}) {
-			if batchCount := i.mu.payments[payment.Hash].batchCount - 1; batchCount > 0 {
-				i.mu.payments[payment.Hash] = indexedPayment{payment, batchCount}
-			} else {
-				delete(i.mu.payments, payment.Hash)
-			}
+			i.countPayment(payment, -1)
 		}
+	}
+}
+
+// countPayment adds increment to the number of batches that have the hash of payment, and its intent ID.
+func (i *Index) countPayment(payment *chain.Payment, increment int) {
+	i.countKey(payment.Hash, payment, increment)
+	if intentID, hasIntentID := payment.GetIntentID(); hasIntentID {
+		i.countKey(intentID, payment, increment)
+	}
+}
+
+func (i *Index) countKey(key common.Hash, payment *chain.Payment, increment int) {
+	if batchCount := i.mu.payments[key].batchCount + increment; batchCount > 0 {
+		i.mu.payments[key] = indexedPayment{payment, batchCount}
+	} else {
+		delete(i.mu.payments, key)
 	}
 }

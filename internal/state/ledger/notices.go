@@ -24,8 +24,8 @@ type noticeTable struct {
 	records chunkList[noticeRecord]
 	// newest maps a payment hash to 1 + the position of its newest notice.
 	newest map[common.Hash]uint64
-	// rejectionCounts holds the number of notices with each chain.Notice.IntentID.
-	rejectionCounts map[common.Hash]int
+	// rejectedHashes holds the hashes of the notices with each chain.Notice.IntentID, oldest first. No list is modified.
+	rejectedHashes map[common.Hash][]common.Hash
 	// config shares the undo records of the notices.
 	config configLog
 }
@@ -73,21 +73,19 @@ func (t *noticeTable) countNotices(at Version) int {
 func (t *noticeTable) addNotice(notice chain.Notice, since Version) {
 	if t.newest == nil {
 		t.newest = make(map[common.Hash]uint64)
-		t.rejectionCounts = make(map[common.Hash]int)
+		t.rejectedHashes = make(map[common.Hash][]common.Hash)
 	}
-	t.countRejection(notice.IntentID, 1)
+	if notice.IntentID != (common.Hash{}) {
+		t.rejectedHashes[notice.IntentID] = append(slices.Clip(t.rejectedHashes[notice.IntentID]), notice.Hash)
+	}
 	*t.records.appendElement() = noticeRecord{Notice: notice, since: since, previous: t.newest[notice.Hash]}
 	t.newest[notice.Hash] = t.records.end
 }
 
-func (t *noticeTable) countRejection(intentID common.Hash, increment int) {
-	if intentID == (common.Hash{}) {
-		return
-	}
-	t.rejectionCounts[intentID] += increment
-	if t.rejectionCounts[intentID] == 0 {
-		delete(t.rejectionCounts, intentID)
-	}
+// ListRejectedHashes returns the hashes of an intent that have a rejection notice in any version. The caller must not
+// modify them.
+func (l *Ledger) ListRejectedHashes(intentID common.Hash) []common.Hash {
+	return l.notices.rejectedHashes[intentID]
 }
 
 func (t *noticeTable) removeNewest() {
@@ -96,7 +94,11 @@ func (t *noticeTable) removeNewest() {
 		return
 	}
 	record := t.records.getElement(t.records.end - 1)
-	t.countRejection(record.IntentID, -1)
+	if hashes := t.rejectedHashes[record.IntentID]; len(hashes) > 1 {
+		t.rejectedHashes[record.IntentID] = hashes[:len(hashes)-1]
+	} else {
+		delete(t.rejectedHashes, record.IntentID)
+	}
 	if record.previous == 0 {
 		delete(t.newest, record.Hash)
 	} else {
@@ -107,7 +109,7 @@ func (t *noticeTable) removeNewest() {
 
 func (t *noticeTable) clone() noticeTable {
 	return noticeTable{
-		records: t.records.clone(), newest: maps.Clone(t.newest), rejectionCounts: maps.Clone(t.rejectionCounts),
+		records: t.records.clone(), newest: maps.Clone(t.newest), rejectedHashes: maps.Clone(t.rejectedHashes),
 		config: t.config,
 	}
 }

@@ -124,7 +124,7 @@ func (l *Ledger) runRule(executor *rule.Executor, payment *chain.Payment) (*effe
 	l.prepareExecutor(executor)
 	computed, err := executor.ComputeEffects(payment)
 	rejection := l.notices.getRejection(&payment.Hash)
-	isIntentRejected := payment.Envelope != nil && l.notices.rejectionCounts[payment.Envelope.IntentID] > 0
+	isIntentRejected := payment.Envelope != nil && len(l.notices.rejectedHashes[payment.Envelope.IntentID]) > 0
 	if rejection == "" && !isIntentRejected {
 		return computed, err
 	}

@@ -63,15 +63,13 @@ func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFe
 }
 
 // selectTarget returns what the fields to, value and input show of a payment with explicit effects: its first call,
-// or for a caller who may not read that, the first transfer or log that the caller may read.
+// or for a caller who may not read that, what the sender pays it, or else the first log that it may read.
 func selectTarget(payment *chain.Payment, shown visibility) envelope.Call {
 	if shown.showsAll {
 		return payment.GetFirstCall()
 	}
-	for _, transfer := range payment.Transfers() {
-		if transfer.IsNative() && shown.showsTransfer(transfer.From, transfer.To) {
-			return envelope.Call{To: transfer.To, Value: transfer.Value, Input: transfer.Memo.GetBytes(payment.Raw)}
-		}
+	if transfer := findPaymentToCaller(payment, shown); transfer != nil {
+		return envelope.Call{To: transfer.To, Value: transfer.Value, Input: transfer.Memo.GetBytes(payment.Raw)}
 	}
 	for _, log := range iterateVisibleLogs(payment, shown) {
 		return envelope.Call{To: log.Address}

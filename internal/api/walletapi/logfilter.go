@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
@@ -102,6 +103,9 @@ func parseAlternatives[Value interface{ Cmp(Value) int }](
 func (f *logFilter) selectParties() []common.Address {
 	// The last topic may be a memo, which is in no index.
 	for position := 1; position < min(len(f.topics), maxTopicCount-1); position++ {
+		if position == effects.HoldIDTopic && f.maySelectHolds() {
+			continue
+		}
 		var parties []common.Address
 		for _, topic := range f.topics[position] {
 			address, isAddress := convertTopic(topic)
@@ -114,6 +118,16 @@ func (f *logFilter) selectParties() []common.Address {
 		}
 	}
 	return f.grant.ListAddresses()
+}
+
+// maySelectHolds reports whether the addresses and the first topic of the filter match an event of a hold.
+func (f *logFilter) maySelectHolds() bool {
+	for _, event := range contract.Holds.Events {
+		if isAlternative(f.emitters, contract.HoldsAddress) && isAlternative(f.topics[0], event.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 func isAlternative[Value interface{ Cmp(Value) int }](alternatives []Value, value Value) bool {

@@ -63,7 +63,7 @@ func (v visibility) showsLog(payment *chain.Payment, log effects.Log) bool {
 		transfer := &payment.Effects.Transfers[log.TransferIndex]
 		return v.showsTransfer(transfer.From, transfer.To)
 	}
-	event := effects.Event{Topics: log.Topics}
+	event := effects.Event{Address: log.Address, Topics: log.Topics}
 	return slices.ContainsFunc(slices.Collect(event.Accounts()), v.grant.Covers)
 }
 
@@ -87,4 +87,19 @@ func iterateVisibleLogs(payment *chain.Payment, shown visibility) iter.Seq2[uint
 			logIndex++
 		}
 	}
+}
+
+// findPaymentToCaller returns the first native transfer from the signer to the caller, or nil if there is none, or if
+// the payment also debits the caller. A stock client reads it as a plain transfer of the signer.
+func findPaymentToCaller(payment *chain.Payment, shown visibility) (found *effects.Transfer) {
+	for _, transfer := range payment.Transfers() {
+		if shown.showsAddress(transfer.From) {
+			return nil
+		}
+		isFromSigner := transfer.From == payment.Sender && transfer.From != contract.HoldsAddress
+		if found == nil && isFromSigner && transfer.IsNative() && shown.showsAddress(transfer.To) {
+			found = &transfer
+		}
+	}
+	return found
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 )
 
 // The first topics of the logs that follow from a Transfer: ERC-20's event, and TIP-20's with an indexed memo.
@@ -27,13 +29,18 @@ type Log struct {
 	TransferIndex int
 }
 
-// Accounts yields the indexed arguments of the event that have the form of an address other than zero.
+// HoldIDTopic is the position of a hold's ID in the events of contract.HoldsAddress. Its payer chooses any 32 bytes.
+const HoldIDTopic = 2
+
+// Accounts yields the indexed arguments of the event, other than a hold's ID, that have the form of an address other
+// than zero.
 func (e *Event) Accounts() iter.Seq[common.Address] {
 	return func(yield func(common.Address) bool) {
 		for index := 1; index < len(e.Topics); index++ {
 			address := common.BytesToAddress(e.Topics[index][:])
 			isAddress := address != common.Address{} && common.BytesToHash(address[:]) == e.Topics[index]
-			if isAddress && !yield(address) {
+			isHoldID := index == HoldIDTopic && e.Address == contract.HoldsAddress
+			if isAddress && !isHoldID && !yield(address) {
 				return
 			}
 		}

@@ -27,7 +27,8 @@ type Result struct {
 	// account can be unfrozen. Send them again, or call ResolveEnvelope. Sign no other payment for the same debt,
 	// except one with the same NonceKey and Nonce.
 	MayExecute bool
-	// IsSafeToSignAgain means that the payment has not executed and never will, with any sponsor or signature.
+	// IsSafeToSignAgain means that the payment has not executed and never will, with any sponsor or signature. If you
+	// have signed several envelopes with one nonce, another may have paid the debt, so resolve each of them.
 	IsSafeToSignAgain bool
 	// Err is nil only if IsPaid is set. It is the *Error of a node's refusal, or wraps ErrRejected or
 	// ErrOutcomeUnknown.

@@ -122,6 +122,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [payouts-on-a-nonce-key](payouts-on-a-nonce-key.md): Why each payout journal has its own nonce key.
 - [typescript-package](typescript-package.md): Verifying proofs in TypeScript.
 - [back-office-export](back-office-export.md): Exports to PostgreSQL and to webhooks.
+- [client-limits](client-limits.md): The remainders of client bugs that no client or node can fix.
 - [statements-and-first-start](statements-and-first-start.md): Statements, and the first start on empty volumes.
 - [status-page-diagnosis](status-page-diagnosis.md): How the status page judges a node.
 - [strict-input](strict-input.md): Input that was read as something else.

@@ -7,8 +7,10 @@
 **Fix.** The Go and TypeScript followers remember the payments that they have yielded and that are not final. They yield a `void` event for each one that a position cancels, and then the position.
 
 **What no gateway can do.** An event needs the payment's addresses and value. A void arises when the survivor cannot read the log, and then the only copies may be on the dead leader, on brokers out of reach and at the reader. Notices come only when a producer returns, and have no addresses.
-A cursor cannot carry the payments, because all subscribers share an event's bytes. So a client of the raw WebSocket, or a restarted program, must still apply the void of the position, which always comes.
+A cursor cannot carry the payments, because all subscribers share an event's bytes.
 
-**Tests.** `TestFollowersLeaveAFrozenGateway`, and "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package. `TestGatewayThatNeverSawAPaymentNamesItsVoid` is expected to fail, and shows what remains.
+**The rest.** That argument overlooked the reader, which has them. A subscription now takes `openPayments`, and the gateway sends a `void` with the hash and the position for each that it cancels. The SDKs take the open payments of an earlier run, and yield their whole events. A reader that names none still gets the void of the position. A first design gave these events no progress of their own, and would have repeated a full window for ever, so the subscriber's list records it.
+
+**Tests.** `TestFollowersLeaveAFrozenGateway`, `TestRestartedFollowerYieldsTheVoidOfAnOpenPayment`, "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package, and `TestGatewayThatNeverSawAPaymentNamesItsVoid`, which was expected to fail.
 
 **Cost.** A follower holds its payments until they are final. If the gateway's position is earlier than the fork, a payment gets `void` and is then confirmed again.

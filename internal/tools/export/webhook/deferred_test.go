@@ -27,16 +27,16 @@ import (
 // poisonValue is that of the payments that refusePoison refuses.
 const poisonValue = 13
 
+func (r *receiver) listAccepted() []request {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.accepted)
+}
+
 func (f *fixture) waitForAccepted(r *receiver, count int) []request {
 	f.Helper()
-	var accepted []request
-	require.Eventually(f, func() bool {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		accepted = slices.Clone(r.accepted)
-		return len(accepted) >= count
-	}, testTimeout, testPollInterval)
-	return accepted
+	require.Eventually(f, func() bool { return len(r.listAccepted()) >= count }, testTimeout, testPollInterval)
+	return r.listAccepted()
 }
 
 // refusePoison returns the status of those refusals, which the caller may change.
@@ -89,8 +89,11 @@ func TestRefusedMessagesHoldBackNoOtherAndArriveLater(t *testing.T) {
 
 			poisonStatus.Store(http.StatusOK)
 			f.startExporter()
-			numbers := listBlockNumbers(f.waitForAccepted(r, poisonCount+2))
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(numbers))), poisonCount+2)
+			// A request that the first exporter has abandoned may arrive as a repeat.
+			require.Eventually(t, func() bool {
+				numbers := listBlockNumbers(r.listAccepted())
+				return len(slices.Compact(slices.Sorted(slices.Values(numbers)))) == poisonCount+2
+			}, testTimeout, testPollInterval)
 		})
 	}
 }

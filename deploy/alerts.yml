@@ -171,6 +171,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} found a corrupt or lost object in the last hour."
+      - alert: ZanzibarStorageIncomplete
+        expr: zanzibar_producer_storage_missing_blocks > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The object storage lacks blocks that {{ $labels.instance }} cannot upload again."
       - alert: ZanzibarDiskFillingUp
         expr: predict_linear(zanzibar_producer_disk_free_bytes[1h], 86400) < 0 or zanzibar_producer_disk_free_bytes < 2 ^ 30
         for: 5m

@@ -341,6 +341,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: "a found a corrupt or lost object in the last hour." }
+  # A peer repairs the loss that b has found.
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_storage_missing_blocks{instance="a"}', values: 0x23 3x1500 }
+      - { series: 'zanzibar_producer_storage_missing_blocks{instance="b"}', values: 0x17 1x5 0x1500 }
+    alert_rule_test:
+      - { alertname: ZanzibarStorageIncomplete, eval_time: 115s }
+      - alertname: ZanzibarStorageIncomplete
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "The object storage lacks blocks that a cannot upload again." }
   # Of 100 GB, a loses 2 MB a second, and b 1 MB.
   - interval: 5s
     input_series:

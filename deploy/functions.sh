@@ -90,6 +90,13 @@ check_configuration() {
 		{ echo "$1 has no read_access; choose with: zanzibar init set-access private|public" >&2; return 1; }
 }
 
+# sync_topology copies the edits of cluster/topology.toml into the bundles, and fails if one would have no effect.
+# An earlier program, to which upgrade_nodes goes back, lacks that command.
+sync_topology() {
+	[[ -e cluster/topology.toml && $(./zanzibar init --help 2>/dev/null) == *$'\n  sync '* ]] || return 0
+	./zanzibar init sync --dir cluster
+}
+
 # install_configuration NAME replaces node.toml and, before it, the token keys that it names.
 install_configuration() {
 	{ [[ ! -e cluster/nodes/$1/token-keys.pem ]] || install_file "$1" token-keys.pem; } && install_file "$1" node.toml
@@ -108,7 +115,7 @@ install_token_keys() {
 # install_node NAME copies the program, the bundle and the unit. It then deletes the workstation's copy of
 # the first data directory, which says that the node has never voted and so must reach a machine only once.
 install_node() {
-	install_program "$1" &&
+	sync_topology && install_program "$1" &&
 		tar -c -C cluster/nodes "$1" | run_on_node "$1" "set -e
 			id zanzibar > /dev/null 2>&1 || sudo useradd --system --home-dir /var/lib/zanzibar --shell /usr/sbin/nologin zanzibar
 			sudo install -d -m 755 /var/lib/zanzibar
@@ -167,6 +174,7 @@ restart_staged_node() {
 # first failure, and before a node that check_other_nodes says the cluster needs.
 restart_nodes() {
 	local name
+	sync_topology || return
 	for name in "$@"; do
 		check_configuration "$name" && stage_program "$name" && restart_staged_node "$name" &&
 			wait_until_ready "$name" || return
@@ -190,6 +198,7 @@ run_systemctl() {
 upgrade_nodes() {
 	local name role ready=() unready=()
 	[[ $# == 0 || $* == --full-stop ]] || { echo "usage: upgrade_nodes [--full-stop]" >&2; return 2; }
+	sync_topology || return
 	for name in $(list_nodes); do
 		check_configuration "$name" || return
 		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }

@@ -83,6 +83,7 @@ func newInitCommand() *cobra.Command {
 		command.AddCommand(newAddNodeCommand(role, &directory), newRemoveNodeCommand(role, &directory))
 	}
 	command.AddCommand(newRenewCommand(&directory), newRevokeCommand(&directory), newSetAccessCommand(&directory))
+	command.AddCommand(newSyncCommand(&directory))
 	return command
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
 const (
@@ -77,6 +78,10 @@ func newNodeCommand(role wire.Role, summary string) *cobra.Command {
 			default:
 				return fmt.Errorf("--log-format is %q, expected text or json", logFormat)
 			}
+			copiedNames, err := provision.SyncBundle(configurationPath)
+			if err != nil {
+				return fmt.Errorf("copy the edits of the topology: %w", err)
+			}
 			configuration, err := config.Load(configurationPath)
 			if err != nil {
 				return err
@@ -85,6 +90,9 @@ func newNodeCommand(role wire.Role, summary string) *cobra.Command {
 				return fmt.Errorf("%s configures %s; run it with \"zanzibar %s\"", configurationPath, configuration.ID, configuration.ID.Role)
 			}
 			logger = slog.New(handler).With("node", configuration.ID.String())
+			if len(copiedNames) > 0 {
+				logger.Info("copied edits of the topology into the configuration", "fields", copiedNames)
+			}
 			return node.Run(command.Context(), configuration, logger)
 		},
 	}

@@ -204,3 +204,14 @@ wait_until_ready() { [[ ! -e $1.down && ! ($1 == gateway-0 && -e gateway-1.down)
 	require.Error(t, err)
 	require.Equal(t, "no producer answers /readyz; no node was changed\n", output)
 }
+
+func TestNoNodeIsChangedWhileAnEditOfTheTopologyHasNoEffect(t *testing.T) {
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{"nodes.txt": "broker-0 a\n", "cluster/topology.toml": "",
+		"zanzibar": "#!/bin/sh\n[ $2 = --help ] && printf 'Commands:\\n  sync  Copy\\n' || { echo \"refused $*\"; exit 1; }\n"})
+	for _, call := range []string{"restart_nodes broker-0", "upgrade_nodes", "install_node broker-0"} {
+		output, err := runDeployScript(t, directory, "chmod +x zanzibar; ssh() { echo changed; }\n"+call)
+		require.Error(t, err)
+		require.Equal(t, "refused init sync --dir cluster\n", output)
+	}
+}

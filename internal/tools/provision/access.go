@@ -109,7 +109,7 @@ func (d *Deployment) SetAccess(replacesOrigins bool) (keptFields []string, _ err
 		}
 		bundle := GetBundlePath(d.Directory, node)
 		path := filepath.Join(bundle, ConfigurationName)
-		remainder, own, err := cutAccessFields(path)
+		remainder, own, err := cutFields(path, accessFieldNames)
 		if err != nil {
 			return nil, fmt.Errorf("no bundle was changed, because %s is invalid: %w", path, err)
 		}
@@ -145,12 +145,12 @@ func (d *Deployment) writeAccess(configurations map[string][]byte) error {
 			return err
 		}
 	}
-	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
+	return d.saveTopology()
 }
 
-// cutAccessFields returns the configuration at path without the lines of accessFieldNames, and their values. It also
+// cutFields returns the configuration at path without the lines of the named fields, and its accessFields. It also
 // removes such a line from a table, where it lands if it is appended to the file.
-func cutAccessFields(path string) (remainder []byte, fields accessFields, _ error) {
+func cutFields(path string, names []string) (remainder []byte, fields accessFields, _ error) {
 	contents, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fields, err
@@ -165,7 +165,7 @@ func cutAccessFields(path string) (remainder []byte, fields accessFields, _ erro
 	offset := 0
 	for parser.Reset(contents); parser.NextExpression(); {
 		expression := parser.Expression()
-		if !isAccessField(expression) {
+		if !isNamedField(expression, names) {
 			continue
 		}
 		start, end := int(expression.Raw.Offset), int(expression.Raw.Offset+expression.Raw.Length)
@@ -183,12 +183,12 @@ func cutAccessFields(path string) (remainder []byte, fields accessFields, _ erro
 	return append(remainder, contents[offset:]...), fields, err
 }
 
-func isAccessField(expression *unstable.Node) bool {
+func isNamedField(expression *unstable.Node, names []string) bool {
 	if expression.Kind != unstable.KeyValue {
 		return false
 	}
 	key := expression.Key()
-	return key.Next() && slices.Contains(accessFieldNames, string(key.Node().Data))
+	return key.Next() && slices.Contains(names, string(key.Node().Data))
 }
 
 func writeContents(path string, contents []byte) error {

@@ -113,7 +113,7 @@ func OpenCluster(directory string) (*Cluster, error) {
 }
 
 var clusterEntryNames = []string{
-	GenesisName, authorityName, bundlesName, feeAccountKeyName, TokenKeyName, TokenKeysName,
+	GenesisName, authorityName, bundlesName, feeAccountKeyName, TokenKeyName, TokenKeysName, syncedTopologyName,
 }
 
 // CheckAbsent returns an error if directory holds anything that CreateCluster would write.

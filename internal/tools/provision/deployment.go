@@ -223,7 +223,7 @@ func (d *Deployment) RemoveNode(role wire.Role, name string) error {
 	if err := os.RemoveAll(GetBundlePath(d.Directory, node)); err != nil {
 		return err
 	}
-	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
+	return d.saveTopology()
 }
 
 // setEndpoints sets the line of node in every status_endpoints table and, for a verifier, in every gateway's verifiers
@@ -310,15 +310,23 @@ func (d *Deployment) writeBundles(nodes []wire.NodeID) error {
 		if err := d.WriteBundle(node, d.Topology.BuildConfiguration(node), d.getCertificateValidity()); err != nil {
 			return err
 		}
-		unitPath := filepath.Join(GetBundlePath(d.Directory, node), "zanzibar-"+node.String()+".service")
-		if err := diskio.WriteFile(unitPath, func(writer io.Writer) error {
-			return unitTemplate.Execute(writer, map[string]any{
-				"Node": node, "Service": d.Topology.Service, "Configuration": ConfigurationName,
-				"HistoryDirectory": objectstore.GetDirectory(d.Topology.BuildConfiguration(node).HistoryURL),
-			})
-		}); err != nil {
+		err := diskio.WriteFile(getUnitPath(d.Directory, node), func(writer io.Writer) error {
+			return d.Topology.writeUnit(writer, node)
+		})
+		if err != nil {
 			return err
 		}
 	}
-	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
+	return d.saveTopology()
+}
+
+func getUnitPath(directory string, node wire.NodeID) string {
+	return filepath.Join(GetBundlePath(directory, node), "zanzibar-"+node.String()+".service")
+}
+
+func (t *Topology) writeUnit(writer io.Writer, node wire.NodeID) error {
+	return unitTemplate.Execute(writer, map[string]any{
+		"Node": node, "Service": t.Service, "Configuration": ConfigurationName,
+		"HistoryDirectory": objectstore.GetDirectory(t.BuildConfiguration(node).HistoryURL),
+	})
 }

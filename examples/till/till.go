@@ -110,9 +110,8 @@ func (t *till) isSale(payment *client.Payment) bool {
 }
 
 func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err error) {
-	releasedPath := filepath.Join(t.salesDirectory, reported.hash.Hex())
-	bookedPath := releasedPath + ".booked"
-	if isRecorded(bookedPath) || isRecorded(releasedPath) && !reported.isReportedFinal {
+	releasedPath := t.getReleasedPath(reported.hash)
+	if isRecorded(releasedPath+bookedSuffix) || isRecorded(releasedPath) && !reported.isReportedFinal {
 		return true, nil
 	}
 	changeCount := len(t.verifier.GetConfigChanges())
@@ -131,8 +130,24 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 		fmt.Fprintf(t.output, "unproven: %s; keep the goods (it pays another address)\n", reported.hash)
 		return true, nil
 	}
+	isBooked, err := t.releaseAndBook(proven)
+	return err == nil && (isBooked || !reported.isReportedFinal), err
+}
+
+func (t *till) getReleasedPath(hash common.Hash) string {
+	return filepath.Join(t.salesDirectory, hash.Hex())
+}
+
+func (t *till) releaseAndBook(proven *client.Payment) (isBooked bool, err error) {
+	releasedPath := t.getReleasedPath(proven.Hash)
 	// A split has no Value of its own.
 	proven.Value = proven.ComputeReceived(t.merchant, client.NativeAsset)
+	if !isPresent(releasedPath) {
+		mustWait, err := t.checkTwin(proven, releasedPath)
+		if mustWait || err != nil {
+			return false, err
+		}
+	}
 	if !isRecorded(releasedPath) {
 		line := fmt.Sprintf("%s: %s of %s is verified; release the goods", proven.Status, proven.Hash, proven.Value)
 		if proven.Value.Cmp(t.price) < 0 {
@@ -145,9 +160,10 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 		}
 	}
 	if proven.Status != client.StatusFinal {
-		return !reported.isReportedFinal, nil
+		return false, nil
 	}
-	err = t.reportOnce(bookedPath, fmt.Sprintf("final: %s of %s is booked in block %d", proven.Hash, proven.Value, proven.BlockNumber), proven, "booked")
+	line := fmt.Sprintf("final: %s of %s is booked in block %d", proven.Hash, proven.Value, proven.BlockNumber)
+	err = t.reportOnce(releasedPath+bookedSuffix, line, proven, "booked")
 	return err == nil, err
 }
 

@@ -10,7 +10,7 @@
 
 **The hard part** was an older copy of the journal after pruning, which takes a used nonce for a paid payout. The first cancellation therefore waits for a marker on a second nonce key, which is state and is never pruned. A copy that sees the marker and cannot read the block fails with `ErrJournalOutdated`.
 
-**A lead** said that only one rejected payout is signed again in each round. That was true, and all are now signed together.
+**client-113,** which a model testing payrolls with a void confirmed from a lead: only one rejected payout was signed again in each round, so 28 of 200 rows were paid in 30 s. All are now signed together.
 
 **Tests.** `client/payout_refusal_test.go`. The change for journals of an earlier release has no test of its own.
 

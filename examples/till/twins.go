@@ -21,8 +21,8 @@ import (
 
 const (
 	bookedSuffix = ".booked"
-	// replacedSuffix marks a hash whose release a twin has taken over.
-	replacedSuffix = ".replaced"
+	// twinSuffix marks a hash that has had a twin, so that its repeated preconfirmation releases nothing.
+	twinSuffix = ".twin"
 )
 
 // checkTwin takes a proven sale that is not released under its hash, and reports whether it must wait to be final.
@@ -46,12 +46,12 @@ func (t *till) checkTwin(proven *client.Payment, releasedPath string) (mustWait 
 	twinPath := filepath.Join(t.salesDirectory, string(twinName))
 	hasTwin := len(twinName) > 0 && twinPath != releasedPath && isPresent(twinPath) && !isPresent(twinPath+bookedSuffix)
 	switch {
-	case proven.Status != client.StatusFinal && (hasTwin || isPresent(releasedPath+replacedSuffix)):
-		return true, nil
+	case proven.Status != client.StatusFinal && (hasTwin || isPresent(releasedPath+twinSuffix)):
+		return true, writeFileDurably(releasedPath+twinSuffix, nil)
 	case !hasTwin:
 		return false, writeFileDurably(contentPath, []byte(filepath.Base(releasedPath)))
 	}
-	if err := writeFileDurably(twinPath+replacedSuffix, nil); err != nil {
+	if err := writeFileDurably(twinPath+twinSuffix, nil); err != nil {
 		return false, err
 	}
 	if err := errors.Join(os.Rename(twinPath, releasedPath), syncDirectory(t.salesDirectory)); err != nil {

@@ -14,12 +14,12 @@ import (
 func TestEnvelopesWithEqualTransfersAreReleasedOnceForEachFinalOne(t *testing.T) {
 	// A letter is a hash, in lower case if its proof is a preconfirmation. expected counts the releases after each.
 	for proofs, expected := range map[string]string{
-		"abB":  "111",  // The payment has come back with another sponsor.
-		"abBa": "1111", // The first preconfirmation is repeated.
-		"abcC": "1111",
-		"abAB": "1112", // There are two purchases.
-		"abBA": "1112", // A void has changed their order.
-		"aAb":  "112",
+		"abB":   "111",  // The payment has come back with another sponsor.
+		"abBa":  "1111", // The first preconfirmation is repeated.
+		"abcCb": "11111",
+		"abAB":  "1112", // There are two purchases.
+		"abBA":  "1112", // A void has changed their order.
+		"aAb":   "112",
 	} {
 		output := new(strings.Builder)
 		shop := &till{merchant: common.Address{2}, price: common.Big1, salesDirectory: t.TempDir(), output: output}

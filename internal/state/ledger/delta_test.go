@@ -73,6 +73,7 @@ func requireSameState(t testing.TB, expected, actual *Ledger) {
 	require.Equal(t, maps.Collect(expected.Records()), maps.Collect(actual.Records()))
 	expected, actual = expected.Clone(), actual.Clone()
 	for _, ledger := range []*Ledger{expected, actual} {
+		requireExactExpiryCounts(t, ledger)
 		ledger.block.Timestamp = 1 << 30
 		ledger.deleteExpired(10)
 	}

@@ -51,11 +51,14 @@ func (s *recordState) getNewest(key *effects.Key) effects.Record {
 // indexChange must precede each change of the record at index to value. at is the lowest version with that value.
 func (s *recordState) indexChange(index uint32, value *Account, at Version) {
 	stored := s.table.getRecord(index)
+	previousExpiry, expiresAt := getLiveExpiry(&stored.Account), getLiveExpiry(value)
+	if previousExpiry != 0 && previousExpiry != expiresAt {
+		s.selectQueue(effects.Kind(stored.Nonce >> kindShift)).markStale(previousExpiry)
+	}
 	if value.Balance.IsZero() {
 		*s.table.deletions.appendElement() = deletion{index: index, version: at}
 		return
 	}
-	expiresAt := value.decodeRecord().ExpiresAt
 	if expiresAt == 0 && effects.Kind(value.Nonce>>kindShift) != effects.KindFrozen {
 		return
 	}
@@ -67,13 +70,24 @@ func (s *recordState) indexChange(index uint32, value *Account, at Version) {
 		bit := getFilterBit(key.GetAccount())
 		s.frozenFilter[bit/64] |= 1 << (bit % 64)
 	}
-	switch {
-	case expiresAt == 0 || expiresAt == stored.decodeRecord().ExpiresAt:
-	case key.GetKind() == effects.KindTimer:
-		s.timers.addKey(&key, expiresAt)
-	default:
-		s.expiries.addKey(&key, expiresAt)
+	if expiresAt != 0 && expiresAt != previousExpiry {
+		s.selectQueue(key.GetKind()).addKey(&key, expiresAt)
 	}
+}
+
+// getLiveExpiry returns the expiry of a stored record, or 0 if that is deleted.
+func getLiveExpiry(stored *Account) uint32 {
+	if stored.Balance.IsZero() {
+		return 0
+	}
+	return stored.decodeRecord().ExpiresAt
+}
+
+func (s *recordState) selectQueue(kind effects.Kind) *expiryQueue {
+	if kind == effects.KindTimer {
+		return &s.timers
+	}
+	return &s.expiries
 }
 
 func (s *recordState) clone() recordState {

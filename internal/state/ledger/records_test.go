@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,6 +75,7 @@ func TestRecordsMatchAMapAtEveryReadableVersion(t *testing.T) {
 				states = states[index:]
 				ledger.Release(states[0].version)
 			}
+			requireExactExpiryCounts(t, ledger)
 			expected := states[random.IntN(len(states))]
 			for range 20 {
 				key := makeKey(firstKey + random.Uint64N(keyCount))
@@ -194,4 +196,48 @@ func TestLoadIndexesRecordsOfSeveralPagesAndRefusesADuplicate(t *testing.T) {
 	_, _, err := ReadSnapshot(&file, ledger.genesis)
 	require.ErrorIs(t, err, ErrCorruptSnapshot)
 	require.ErrorContains(t, err, "is a duplicate")
+}
+
+// The next payment with a write would otherwise remove all their keys, on the path of a seal.
+func TestRevertLeavesNoRunOfStaleExpiryKeys(t *testing.T) {
+	const keptCount, abandonedCount, secondCount = 100, 20_000, 60
+	ledger := newFundedLedger(t, 1)
+	setRecords := func(first, end uint64) Version {
+		for index := first; index < end; index++ {
+			expiresAt := uint32(1 + index*secondCount/(keptCount+abandonedCount))
+			ledger.setRecord(new(makeKey(index)), effects.Record{Value: uint256.Int{1}, ExpiresAt: expiresAt})
+		}
+		return ledger.Checkpoint()
+	}
+	kept := setRecords(0, keptCount)
+	setRecords(keptCount, keptCount+abandonedCount)
+	ledger.Revert(kept)
+	keyCount := 0
+	for _, keys := range ledger.records.expiries.keysBySecond {
+		keyCount += keys.Len()
+	}
+	ledger.block.Timestamp = secondCount
+	ledger.deleteExpired(keptCount)
+	require.LessOrEqual(t, keyCount, abandonedCount/secondCount+keptCount+secondCount, "more than one second's keys")
+	require.Empty(t, maps.Collect(ledger.Records()))
+}
+
+// requireExactExpiryCounts guards consensus: a count that is too low would drop the key of a record.
+func requireExactExpiryCounts(t testing.TB, ledger *Ledger) {
+	expected, actual := map[expirySecond]int{}, map[expirySecond]int{}
+	for key, record := range ledger.Records() {
+		if record.ExpiresAt != 0 {
+			expected[expirySecond(record.ExpiresAt)]++
+			keys := ledger.records.selectQueue(key.GetKind()).keysBySecond[expirySecond(record.ExpiresAt)]
+			require.True(t, slices.Contains(keys.minHeap, expiryKey(key)))
+		}
+	}
+	for _, queue := range []*expiryQueue{&ledger.records.expiries, &ledger.records.timers} {
+		for second, keys := range queue.keysBySecond {
+			if keys.recordCount != 0 {
+				actual[second] += keys.recordCount
+			}
+		}
+	}
+	require.Equal(t, expected, actual)
 }

@@ -22,6 +22,7 @@ type openBlock struct {
 	accumulator     chain.Accumulator
 	// byteCount is the size of the records of the accumulated payments, and of the drafts, which have draftBytes.
 	byteCount, draftBytes int
+	expiries              expiryShare
 	// checkpointWork is accumulatedWork of the newest checkpoint. begun is that checkpoint while it lacks its roots.
 	checkpointWork int
 	begun          *wire.RootCheckpoint

@@ -264,7 +264,7 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	clear(s.payments)
 	s.sequenced = s.sequenced[:0]
 	var expiryBytes, callCount int
-	s.payments, expiryBytes = s.expireHolds(&header, blockByteLimit, s.payments[:0])
+	s.payments, expiryBytes = s.expireHolds(now, &header, blockByteLimit, s.payments[:0])
 	s.block.byteCount += expiryBytes
 	batchBytes += expiryBytes + min(len(s.payments), 1)*chain.RunBytes + len(s.payments)*chain.HashPrefixBytes
 	firstRefusal := len(s.refused)

@@ -301,7 +301,9 @@ func (s *scenario) executeBatch() (payments []*chain.Payment) {
 		next := s.model.clone()
 		isValid := next.execute(&sent, payment, s.genesis.FeeAccount)
 		checkError := s.ledger.Check(payment)
+		maxRecordBytes := s.ledger.BoundRecordBytes(payment)
 		err := s.ledger.Execute(payment)
+		require.LessOrEqual(s.t, chain.GetBatchRecordBytes(payment), maxRecordBytes)
 		require.Equal(s.t, isValid, err == nil, "error %v for %+v", err, sent.content)
 		require.Equal(s.t, checkError, err)
 		if err != nil {

@@ -264,7 +264,7 @@ func TestOneOrderReleasesTheMostHoldsOfAFrozenAccount(t *testing.T) {
 
 	order := c.mustSend(authority, newCall(contract.AuthorityAddress, "freeze", alice),
 		newCall(contract.AuthorityAddress, "moveFrozenFunds", alice, bob, dollar))
-	require.LessOrEqual(t, chain.GetBatchRecordBytes(order), ledger.MaxBatchRecordBytes)
+	require.LessOrEqual(t, chain.GetBatchRecordBytes(order), c.ledger.BoundRecordBytes(order))
 	require.Equal(t, c.read(dollar, "totalSupply"), c.read(dollar, "balanceOf", bob))
 	c.advanceTime(rule.MaxHoldSeconds)
 	for c.ledger.HasDueHolds(c.header.Timestamp) {

@@ -147,11 +147,8 @@ func (l *Ledger) BoundRecordBytes(payment *chain.Payment) int {
 	if l.block.IsPlainTransfer(payment) {
 		return chain.GetBatchRecordBytes(payment)
 	}
-	return MaxBatchRecordBytes
+	return chain.MaxBatchRecordOverheadBytes + l.block.BoundRecordBytes(payment)
 }
-
-// MaxBatchRecordBytes bounds chain.GetBatchRecordBytes of every executed payment.
-const MaxBatchRecordBytes = rule.MaxRecordBytes + chain.MaxBatchRecordOverheadBytes
 
 // HasDueHolds reports whether ExpireHold may have work to do in a block with that timestamp.
 func (l *Ledger) HasDueHolds(timestamp uint64) bool {

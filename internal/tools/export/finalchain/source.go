@@ -239,6 +239,22 @@ func (s *Source) ReadBlocks(ctx context.Context, after Position) ([]*chain.Block
 	return result.([]*chain.Block), err
 }
 
+// ReadBlock waits for a signed block with that number, and decodes its bodies. Unlike those of ReadBlocks, it is not
+// proven to be final.
+func (s *Source) ReadBlock(ctx context.Context, number uint64) (block *chain.Block, _ error) {
+	err := s.retry(ctx, func(nodes *client.Client) (err error) {
+		block, err = fetchBlock(ctx, nodes, number)
+		if err != nil {
+			return err
+		}
+		if err := s.refreshConfigChanges(ctx, nodes, number); err != nil {
+			return err
+		}
+		return s.verifyBlock(block)
+	})
+	return block, err
+}
+
 // HasBlock reports whether the final block with that number has that hash. It waits until there is one.
 func (s *Source) HasBlock(ctx context.Context, number uint64, hash common.Hash) (bool, error) {
 	if number == 0 {

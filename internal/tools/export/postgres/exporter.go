@@ -165,6 +165,11 @@ func (e *exporter) runSession(ctx context.Context) error {
 	if _, err := connection.Exec(ctx, followerSettings); err != nil {
 		return err
 	}
+	if e.mayHaveWrongMemos() {
+		if err := e.correctMemos(ctx, connection, position.Number); err != nil {
+			return err
+		}
+	}
 	for {
 		e.Logger.Info("exporting", "after_block", position.Number)
 		err := e.followChain(ctx, connection, *position)
@@ -243,6 +248,11 @@ func (e *exporter) storeBlocks(
 		lastHash := blocks[len(blocks)-1].SealEntry().Seal().BlockHash
 		if err := movePosition(ctx, transaction, parent.Hash, lastHash, e.Source.GetConfigChanges()); err != nil {
 			return err
+		}
+		if e.mayHaveWrongMemos() {
+			if err := advanceMemoProgress(ctx, transaction, parent.Number, blocks[len(blocks)-1].Number()); err != nil {
+				return err
+			}
 		}
 		return e.copyBlocks(ctx, transaction, blocks)
 	})

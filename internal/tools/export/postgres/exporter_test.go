@@ -48,6 +48,7 @@ func TestExport(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"balances at every block": (*fixture).testBalancesAtEveryBlock,
 		"rows of a payment":       (*fixture).testRowsOfPayment,
+		"released memos":          (*fixture).testMemosOfEarlierRelease,
 		"end of a period":         (*fixture).testEndOfPeriod,
 		"numeric":                 (*fixture).testNumeric,
 		"other chain":             (*fixture).testOtherChain,

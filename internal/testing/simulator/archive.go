@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -69,12 +70,21 @@ func (c *cluster) findArchive(client *node, number uint64) (*node, time.Duration
 	return nil, archiveFailureDuration
 }
 
-func (c *cluster) downloadBlock(client *node, number uint64) (*chain.Block, time.Duration) {
-	server, duration := c.findArchive(client, number)
+// downloadBlock returns the block that a producer sends to the event loop of client, or nil, and passes it to handle.
+func (c *cluster) downloadBlock(client *process, number uint64, handle func(monotime.Time, *chain.Block)) *chain.Block {
+	server, duration := c.findArchive(client.node, number)
 	if server == nil {
-		return nil, duration
+		client.post(duration, func(now monotime.Time) { handle(now, nil) })
+		return nil
 	}
-	return c.history.blocks[number], duration + client.extraDownloadDuration
+	block, byteCount := c.history.blocks[number], 0
+	for _, entry := range block.Entries {
+		byteCount += len(entry.Encoded)
+	}
+	server.sendBytes(client.node, archiveLane, byteCount, func() {
+		client.post(duration+client.node.extraDownloadDuration, func(now monotime.Time) { handle(now, block) })
+	})
+	return block
 }
 
 func (c *cluster) findFinalPayment(client *node, hash common.Hash, through uint64) (*chainview.PaymentRecord, time.Duration, error) {

@@ -132,8 +132,7 @@ func (f *follower) RequestBlock(number uint64) {
 		})
 		return
 	}
-	block, duration := c.downloadBlock(n, number)
-	f.process.post(duration, func(now monotime.Time) { f.machine.HandleBlock(now, block) })
+	c.downloadBlock(f.process, number, f.machine.HandleBlock)
 }
 
 // RequestLookup implements gateway.Environment.

@@ -80,7 +80,12 @@ func (c *cluster) send(sender *node, isFromFollower bool, to wire.Address, messa
 		}
 		target = receiver.follower.process
 	}
-	c.transmit(transmission{sender, target, input{from: wire.Address{Node: sender.id, Lane: to.Lane}, message: message, sentAt: c.now}})
+	t := transmission{sender, target, input{from: wire.Address{Node: sender.id, Lane: to.Lane}, message: message, sentAt: c.now}}
+	if !sender.isEgressLimited() {
+		c.transmit(t)
+		return
+	}
+	sender.sendBytes(receiver, to.Lane, wire.EstimateBytes(message), func() { c.transmit(t) })
 }
 
 func (c *cluster) transmit(t transmission) {

@@ -62,6 +62,7 @@ type node struct {
 	index   int
 	logger  *slog.Logger
 	disk    disk
+	egress  egress
 	// voteNote outlives a producer's process, but not a reboot.
 	voteNote *rotation.VoteNote
 	// incarnation is nil while the node is down.

@@ -139,15 +139,13 @@ func (s *sealer) Send(to wire.Address, message wire.Message) {
 // RequestBlock implements producer.Environment.
 func (s *sealer) RequestBlock(number uint64) {
 	c := s.cluster
-	block, duration := c.downloadBlock(s.node, number)
 	if number <= s.disk.archivedHeight {
 		// It follows a corrupt block.
-		block, duration = c.history.blocks[number], c.fsyncDuration
+		s.linkProcess.post(c.fsyncDuration, func(now monotime.Time) { s.machine.HandleBlock(now, c.history.blocks[number]) })
+	} else if c.downloadBlock(s.linkProcess, number, s.machine.HandleBlock) == nil {
+		return
 	}
-	if block != nil {
-		s.downloadedHeight = max(s.downloadedHeight, number)
-	}
-	s.linkProcess.post(duration, func(now monotime.Time) { s.machine.HandleBlock(now, block) })
+	s.downloadedHeight = max(s.downloadedHeight, number)
 }
 
 // RequestArchivedBlock implements producer.Environment. The model of the archive prunes nothing.

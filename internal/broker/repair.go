@@ -190,6 +190,9 @@ func (m *Machine) isPlausibleOpenBlock(block uint64) bool {
 func (m *Machine) handlePeerReport(now monotime.Time, from wire.NodeID, report *wire.BrokerReport) {
 	m.learnFence(from.Index, report)
 	r := &m.repair
+	if sentAt := monotime.Time(report.Nonce); r.firstProbedAt <= sentAt && sentAt <= r.probedAt {
+		r.fetcher.ObserveEcho(now, wire.Address{Node: from, Lane: wire.LanePeer}, 0, sentAt)
+	}
 	r.greatestPeerTip, r.roundPeerTip = chain.MaxPosition(r.greatestPeerTip, report.Tip), chain.MaxPosition(r.roundPeerTip, report.Tip)
 	if _, isKnown := r.find(report.Tip.Block); m.isRecovering && int(from.Index) < len(r.reportedTips) && (r.reportedTips[from.Index] == nil || !isKnown) {
 		r.reportedTips[from.Index] = &report.Tip

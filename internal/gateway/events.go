@@ -37,6 +37,10 @@ func (m *Machine) handleTakeover(leader uint8, isRestart bool) {
 // handleSoloSeal restarts the fetch, which may be waiting out its timeout for an entry that no running node has.
 func (m *Machine) handleSoloSeal(now monotime.Time) { m.stream.restartFetch(now) }
 
+func (m *Machine) handleEcho(now monotime.Time, node wire.NodeID, probedAt monotime.Time) {
+	m.stream.fetcher.ObserveEcho(now, getClientAddress(node), 0, probedAt)
+}
+
 // isIdle reports whether no payment and no missing entry needs a timer.
 func (m *Machine) isIdle() bool {
 	return !m.tracker.hasPendingWork() && len(m.upstream.waitingProofs) == 0 && m.stream.gapTarget.IsZero() &&

@@ -131,7 +131,7 @@ func (m *Machine) InstallSnapshot(now monotime.Time, state *ledger.Ledger, final
 func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Append:
-		m.stream.handleAppend(from, message.Entry)
+		m.stream.handleAppend(now, from, message.Entry)
 	case *wire.Heartbeat:
 		m.upstream.handleHeartbeat(now, from, message)
 	case *wire.ProducerReport:

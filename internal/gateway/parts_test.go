@@ -33,11 +33,12 @@ func (r *eventRecorder) handleForwardingLoss(producer uint8) {
 func (r *eventRecorder) handleTakeover(leader uint8, isRestart bool) {
 	r.events = append(r.events, fmt.Sprintf("takeover by %d, restart %t", leader, isRestart))
 }
-func (r *eventRecorder) handleDelegationStart()         { r.events = append(r.events, "delegation") }
-func (*eventRecorder) handleLiveAnswer(monotime.Time)   {}
-func (*eventRecorder) handleSoloSeal(monotime.Time)     {}
-func (*eventRecorder) isIdle() bool                     { return false }
-func (*eventRecorder) hasUnansweredPayments(uint8) bool { return false }
+func (r *eventRecorder) handleDelegationStart()                             { r.events = append(r.events, "delegation") }
+func (*eventRecorder) handleLiveAnswer(monotime.Time)                       {}
+func (*eventRecorder) handleSoloSeal(monotime.Time)                         {}
+func (*eventRecorder) handleEcho(monotime.Time, wire.NodeID, monotime.Time) {}
+func (*eventRecorder) isIdle() bool                                         { return false }
+func (*eventRecorder) hasUnansweredPayments(uint8) bool                     { return false }
 
 func newTestUpstream() (*upstream, *eventRecorder, *leaderInbox) {
 	network, recorder, inbox := chainfixture.NewNetwork(1), new(eventRecorder), new(leaderInbox)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -19,19 +20,17 @@ const (
 	maxGapDelay = 160 * time.Millisecond
 	// fetchTimeout is the wait for entries before the next node is asked.
 	fetchTimeout = 30 * time.Millisecond
-	// logPenalty is how long the gateway follows a producer after the brokers lacked an entry that the producer had.
-	logPenalty = time.Second
-	// brokerPenalty is how long it avoids a broker that was behind. Without a return, the gateways would gather at the
-	// broker that happened to be first, and make it the slowest.
-	brokerPenalty = 30 * time.Second
+	// deliveryTimeout is the time after its last new entry for which a source counts as delivering.
+	deliveryTimeout = 100 * time.Millisecond
 )
 
 // stream chooses the node whose entries the gateway follows, and fills the gaps that it leaves.
 //
-//  1. selectSource prefers a broker, then a follower, then the leader. An embedded gateway follows its own producer.
+//  1. selectSource chooses the node that pushes the entries: see source.go.
 //  2. insertEntry adds each received entry to the replica's tree.
-//  3. fillGap fetches an entry that stays missing, from one source after another.
-//  4. If another node had entries beyond those that the source broker has delivered, the stream leaves that broker.
+//  3. fillGap fetches an entry that stays missing, from one source after another. While the source delivers, the
+//     entry is probably queued behind others, so its copy needs the budget.
+//  4. If another node had entries beyond those that the source has delivered, the stream leaves that source.
 //
 // Invariant: the stream only adds entries. Heartbeats and final blocks decide which of them the view shows.
 type stream struct {
@@ -41,10 +40,13 @@ type stream struct {
 	source wire.NodeID
 	// newestPushed is the entry of highest rank that source has pushed, connected or not.
 	newestPushed chain.Position
-	// brokerOffset rotates the choice of broker, until brokerOffsetUntil.
-	brokerOffset      int
-	brokerOffsetUntil monotime.Time
-	avoidLogUntil     monotime.Time
+	// deliveredAt is when source pushed its last entry, or 0 if that lacked its parent.
+	deliveredAt monotime.Time
+	preference  sourcePreference
+	// budget pays for the results that repeat entries, and for those that overtake a delivering source.
+	budget flow.Budget
+	// rate measures the entries that arrive.
+	rate flow.RateMeter
 	// lastConnected is the hash of the received entry that joined the tree last. A gap in the stream starts after it.
 	lastConnected common.Hash
 
@@ -58,44 +60,6 @@ type stream struct {
 	extraDelay       time.Duration
 	fetcher          entrytree.Fetcher
 	catchUp          entrytree.CatchUp
-}
-
-// findBroker returns the healthy broker that comes skipCount healthy brokers after the preferred one.
-func (s *stream) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool) {
-	u := s.upstream
-	if now > s.upstream.getBrokerQuorumExpiry(0) || now < s.avoidLogUntil || !u.viewLeader.isPreconfirming {
-		return wire.NodeID{}, false
-	}
-	for offset := int(s.id.Index) + s.brokerOffset; ; offset++ {
-		if index := offset % len(u.brokers); u.isBrokerCurrent(now, index) {
-			if skipCount == 0 {
-				return wire.Broker(uint8(index)), true
-			}
-			skipCount--
-		}
-	}
-}
-
-func (s *stream) selectSource(now monotime.Time) {
-	if now >= s.brokerOffsetUntil {
-		s.brokerOffset = 0
-	}
-	source := s.source
-	if s.id.Role == wire.RoleProducer {
-		source = s.id
-	} else if broker, isFound := s.findBroker(now, 0); isFound {
-		source = broker
-	} else if producers := s.upstream.listProducers(now); len(producers) > 0 {
-		source = producers[0]
-	}
-	if source == s.source {
-		return
-	}
-	if source.Role != s.source.Role {
-		s.logger.Info("stream source changed", "source", source, "leader_preconfirming", s.upstream.viewLeader.isPreconfirming)
-	}
-	s.source, s.newestPushed = source, chain.Position{}
-	s.upstream.requestProbe(source)
 }
 
 // restartFetch permits the next fetch at once, and from the first source.
@@ -123,6 +87,9 @@ func (s *stream) fillGap(now monotime.Time) monotime.Time {
 	if dueAt := s.gapSince + s.genesis.Scale(minGapDelay) + s.extraDelay; now < dueAt {
 		return dueAt
 	}
+	if s.isDelivering(now) && !s.budget.IsAvailable(now) {
+		return now + s.genesis.Interval()
+	}
 	s.fetcher.Step(now, tree, s.environment, func() (entrytree.Attempt, bool) { return s.selectFetch(now, target) })
 	return now + s.genesis.Interval()
 }
@@ -132,7 +99,7 @@ func (s *stream) listFetchSources(now monotime.Time) (sources []wire.NodeID) {
 		// An embedded gateway can show only what its sealer has, and so holds no more than that.
 		return []wire.NodeID{s.id}
 	}
-	if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound {
+	if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound && s.source.Role == wire.RoleBroker {
 		sources = append(sources, broker)
 	}
 	return append(sources, s.upstream.listProducers(now)...)
@@ -156,11 +123,25 @@ func (s *stream) selectFetch(now monotime.Time, target chain.Position) (entrytre
 	}, true
 }
 
-func (s *stream) handleAppend(from wire.Address, entry *chain.Entry) {
-	if from.Node == s.source {
-		s.newestPushed = chain.MaxPosition(s.newestPushed, entry.Position())
-	}
+// isDelivering reports whether the source has recently pushed the next entry, so that any later one is behind it in the link.
+func (s *stream) isDelivering(now monotime.Time) bool {
+	// The messages of an embedded gateway take no link.
+	return s.source != s.id && now-s.deliveredAt < s.genesis.Scale(deliveryTimeout)
+}
+
+func (s *stream) handleAppend(now monotime.Time, from wire.Address, entry *chain.Entry) {
+	isNext := s.replica.Tree().Get(entry.Parent) != nil
+	s.rate.Add(now, len(entry.Encoded))
 	s.insertEntry(entry)
+	if from.Node != s.source {
+		return
+	}
+	s.newestPushed = chain.MaxPosition(s.newestPushed, entry.Position())
+	s.budget.Deposit(now, len(entry.Encoded))
+	s.deliveredAt = 0
+	if isNext {
+		s.deliveredAt = now
+	}
 }
 
 // insertEntry adds a received entry to the tree, and returns the number of entries that became connected.
@@ -174,7 +155,12 @@ func (s *stream) insertEntry(entry *chain.Entry) int {
 
 func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
 	s.replica.Tree().AddFinalityCertificates(result.FinalityCertificates...)
-	switch outcome := s.fetcher.HandleResult(now, result, s.insertEntry); {
+	outcome := s.fetcher.HandleResult(now, result, s.insertEntry)
+	s.rate.Add(now, outcome.ByteCount)
+	if s.isDelivering(now) || outcome.ConnectedCount == 0 {
+		s.budget.Withdraw(now, outcome.ByteCount)
+	}
+	switch {
 	case outcome.IsEmpty:
 		if outcome.IsCurrent && s.attemptCount <= s.genesis.Members().Size() {
 			s.fetcher.SkipWait(now)
@@ -185,15 +171,8 @@ func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result 
 		s.attemptCount = 0
 		// A gap before the source's newest entry is no fault of the source, and a change of source would open another.
 		isSourceAhead := s.newestPushed.Outranks(result.Entries[len(result.Entries)-1].Position())
-		if s.source.Role != wire.RoleBroker || from.Node == s.source || isSourceAhead {
-			return
-		}
-		// Another node had entries that the source did not deliver, so the source is behind.
-		s.brokerOffsetUntil = now + s.genesis.Scale(brokerPenalty)
-		if from.Node.Role == wire.RoleBroker {
-			s.brokerOffset = int(from.Node.Index) + len(s.upstream.brokers) - int(s.id.Index)%len(s.upstream.brokers)
-		} else {
-			s.brokerOffset, s.avoidLogUntil = s.brokerOffset+1, now+s.genesis.Scale(logPenalty)
+		if from.Node != s.source && !isSourceAhead {
+			s.leaveSource(now, from.Node)
 		}
 	}
 }

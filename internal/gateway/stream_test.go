@@ -67,9 +67,9 @@ func TestStreamLeavesABrokerOnlyForEntriesBeyondItsNewest(t *testing.T) {
 		batches := []*chain.Entry{
 			branch.AddTransfers(chainfixture.Transfer{Sender: 1}), branch.AddTransfers(chainfixture.Transfer{Sender: 2}), branch.AddTransfers(chainfixture.Transfer{Sender: 3}),
 		}
-		s.handleAppend(getClientAddress(s.source), batches[pushedIndex])
+		s.handleAppend(monotime.Origin, getClientAddress(s.source), batches[pushedIndex])
 		s.handleFetchResult(monotime.Origin, getClientAddress(wire.Producer(0)), &wire.FetchResult{Entries: slices.Concat(opened, batches[:2])})
-		require.Equal(t, expectsChange, s.avoidLogUntil != 0, "the broker pushed batch %d", pushedIndex)
+		require.Equal(t, expectsChange, s.preference.producerUntil != 0, "the broker pushed batch %d", pushedIndex)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/breaker"
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -24,8 +25,6 @@ const (
 	maxHandoverDuration = 2 * time.Second
 	// barrierRetryDelay is the pause after a barrier probe that proved nothing.
 	barrierRetryDelay = 2 * time.Millisecond
-	// certificateOfferDuration is how long after the loss of the leader the probes carry its last certificates.
-	certificateOfferDuration = 5 * time.Second
 	// brokerClosingRunLength is the number of consecutive answers that close a broker's breaker.
 	brokerClosingRunLength = 2
 )
@@ -48,6 +47,10 @@ type producerLink struct {
 	// handoverAt is 0 if it plans none.
 	handoverAt monotime.Time
 	successor  uint8
+	// queue measures the delay of the probes' answers, which follow the entries that the producer sends.
+	queue flow.QueueMeter
+	// offer describes the last probe that carried heartbeats.
+	offer offer
 }
 
 type brokerLink struct {
@@ -69,6 +72,8 @@ type upstreamOwner interface {
 	handleTakeover(leader uint8, isRestart bool)
 	// handleSoloSeal: the view leader has no quorum, and shows another seal.
 	handleSoloSeal(now monotime.Time)
+	// handleEcho: node has answered the probe that was sent at probedAt, and so every earlier request on that link.
+	handleEcho(now monotime.Time, node wire.NodeID, probedAt monotime.Time)
 	// isIdle and hasUnansweredPayments decide whether a probe period may be relaxed.
 	isIdle() bool
 	hasUnansweredPayments(nextHop uint8) bool
@@ -185,13 +190,8 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 		probe.Barrier = isBarrier
 		probe.Relay = index == nextHop && leader != nextHop
 		if !hasPromptLeader && u.getLeaderSilence(now) > u.genesis.Scale(probePeriod) {
-			probe.Heartbeat, probe.Tip = u.signedHeartbeat, u.getBestTip()
-			if u.appliedHeartbeat != u.signedHeartbeat {
-				probe.EarlierHeartbeat = u.appliedHeartbeat
-			}
-			if now-u.liveAt < u.genesis.Scale(certificateOfferDuration) {
-				probe.Certificates = u.listCertificates()
-			}
+			probe.Tip = u.getBestTip()
+			u.offerHeartbeats(now, link, probe)
 		} else if !u.isReachable(now, index) {
 			// The producer must not delegate its payments over a link that delivers nothing.
 			probe.Tip = u.getBestTip()
@@ -232,15 +232,6 @@ func (u *upstream) requestProbe(node wire.NodeID) {
 	}
 }
 
-func (u *upstream) listCertificates() (certificates []*chain.Certificate) {
-	for _, certificate := range u.certificates {
-		if certificate != nil {
-			certificates = append(certificates, certificate)
-		}
-	}
-	return certificates
-}
-
 // getBestTip returns the tip that a producer without a leader should build on.
 func (u *upstream) getBestTip() chain.Position {
 	if view := u.replica.View(); view.SealedLength > 0 && view.Head().Solo {
@@ -262,6 +253,7 @@ func (u *upstream) handleBrokerReport(now monotime.Time, from wire.Address, repo
 		link.breaker.Observe(now, sentAt)
 		link.tipBlock = report.Tip.Block
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
+		u.owner.handleEcho(now, from.Node, sentAt)
 	}
 }
 
@@ -282,6 +274,12 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 		link.reportedAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		link.periodExtension, link.isLeaderIndirect = 0, report.IsLeaderIndirect
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
+		link.offer.isAnswered = link.offer.isAnswered || sentAt >= link.offer.sentAt
+		if !report.Confirmed {
+			// A barrier also waits for the leader's peers.
+			link.queue.RecordRoundTrip(now, sentAt)
+		}
+		u.owner.handleEcho(now, from.Node, sentAt)
 		link.observePlannedHandover(sentAt, report.NextHandover)
 		u.observeDelegation(link, report.Delegating)
 		link.holder.observeReport(storageReport{report.Stored, sentAt})
@@ -378,13 +376,15 @@ func (u *upstream) handleHeartbeat(now monotime.Time, from wire.Address, heartbe
 // listProducers returns the producers in reach: the current followers of the leader, the leader, and the others.
 func (u *upstream) listProducers(now monotime.Time) []wire.NodeID {
 	leader, _ := u.findRoutingLeader(now)
+	// A quorum has every committed entry, so late proofs are no reason to load the leader's link.
+	hasQuorumLeader := u.liveLeader.IsClosed(now) || u.viewLeader.isLive && u.viewLeader.producer == leader
 	var followers, others []wire.NodeID
 	// Each node starts at another member, which spreads their load.
 	members := u.genesis.Members()
 	for index := range members.Members().AllFrom(members.GetMember(uint64(u.id.Index))) {
 		switch {
 		case !u.isReachable(now, index):
-		case index != leader && u.producers[index].leader == leader && u.liveLeader.IsClosed(now) &&
+		case index != leader && u.producers[index].leader == leader && hasQuorumLeader &&
 			!u.isProducerCatchingUp(now, index):
 			followers = append(followers, wire.Producer(index))
 		case index == leader:

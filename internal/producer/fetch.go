@@ -17,6 +17,9 @@ const (
 	gatewayFetchTimeout = 40 * time.Millisecond
 )
 
+// maxEchoAge exceeds the time for which a link can be silent before it closes.
+const maxEchoAge = 15 * time.Second
+
 // maxSmallFetchPaymentCount bounds a gap that costs little to request twice. A commit may be waiting for it.
 const maxSmallFetchPaymentCount = 1024
 
@@ -73,6 +76,15 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 				return entrytree.Attempt{Source: getPeerAddress(index), Target: target, Timeout: m.getPeerFetchTimeout(target), Head: m.rotation.Head()}, isMissing
 			})
 		}
+	}
+}
+
+// observeEcho takes the status of a peer, which has handled all that this producer sent before the echoed status.
+func (m *Machine) observeEcho(now monotime.Time, peer uint8, status *wire.PeerStatus) {
+	sentAt := monotime.Time(status.EchoClock)
+	// An echo of an earlier process has another clock origin.
+	if sentAt <= now && now-sentAt < maxEchoAge {
+		m.fetchers.peers[peer].ObserveEcho(now, getPeerAddress(peer), 0, sentAt)
 	}
 }
 

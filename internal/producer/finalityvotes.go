@@ -85,5 +85,6 @@ func (m *Machine) handleStatus(now monotime.Time, sender uint8, status *wire.Pee
 		m.finalityCertifier.recordVotes(sender, status.FinalityVotes)
 		m.environment.AddFinalityVotes(sender, status.FinalityVotes)
 		m.rotation.HandleStatus(now, sender, status)
+		m.observeEcho(now, sender, status)
 	}
 }

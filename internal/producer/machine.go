@@ -158,8 +158,9 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 		genesis: options.Genesis, index: options.Index, signer: options.Signer, environment: options.Environment, logger: options.Logger,
 		stepPaymentCount: options.StepPaymentCount,
 		tree:             entrytree.NewRooted(options.Final), chain: execution.NewChain(options.Ledger, options.Final),
-		storage:  storage{queue: groupcommit.NewQueue(options.Environment)},
-		fetchers: fetchers{catchUp: entrytree.CatchUp{Source: options.Environment}}, fetchBudget: entrytree.FetchBudget{},
+		storage:     storage{queue: groupcommit.NewQueue(options.Environment)},
+		fetchers:    fetchers{gateway: entrytree.NewUrgentFetcher(), catchUp: entrytree.CatchUp{Source: options.Environment}},
+		fetchBudget: entrytree.FetchBudget{},
 	}
 	m.sequencer = sequencer.New(m.genesis, m.index, m.signer, m.chain, options.Roots, m.selectBlockTime)
 	m.log = logclient.New(logclient.Options{

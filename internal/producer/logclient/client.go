@@ -23,6 +23,9 @@ import (
 const (
 	// activeGatewayCount is the number of gateways that carry the appends: a primary, and one for hedging.
 	activeGatewayCount = 2
+	// maxCandidateCount is the number of answering gateways that a search reads often. The views of one read have about
+	// 30 kB, so the reads of all gateways would fill a link that is already too slow for the active ones.
+	maxCandidateCount = activeGatewayCount
 	// closingRunLength is the number of consecutive proofs that close a gateway's breaker.
 	closingRunLength = 2
 	// readPeriod is the time between reads of an active gateway, and followPeriod that while the producer
@@ -55,12 +58,17 @@ type gateway struct {
 	// roundTrip is the least recent time to that proof.
 	roundTrip time.Duration
 	isActive  bool
+	// droppedAt is when the gateway was last replaced.
+	droppedAt monotime.Time
 	// firstAckCount is the number of acks that came through this gateway first, since hedging last began.
 	firstAckCount int
 	wasClosed     bool
 	reads         [maxPendingReadCount]pendingRead
 	readCount     int
 	readAt        monotime.Time
+	// sentSequence is the newest entry that was sent through the gateway, and drainedSequence its value at the newest
+	// read that a majority has answered. A link keeps its order, so only the entries between the two can be in transit.
+	sentSequence, drainedSequence uint64
 }
 
 func (g *gateway) getLastContactTime() monotime.Time {
@@ -91,6 +99,7 @@ type Client struct {
 	surveyedRoundTrip time.Duration
 	writer            writer
 	hedge             hedge
+	resends           resends
 	reader            reader
 	proofs            proofRelay
 	acks              certifier
@@ -103,7 +112,7 @@ func New(options Options) *Client {
 	return &Client{
 		Options: options, progressBound: bound,
 		writer: writer{breaker: breaker.New(bound, 1), acked: make([]chain.Position, brokerCount)},
-		reader: reader{views: make([]brokerView, brokerCount)},
+		reader: reader{views: make([]brokerView, brokerCount), fetcher: entrytree.NewUrgentFetcher()},
 		proofs: newProofRelay(&options),
 		acks:   certifier{waiting: make([][]chain.BrokerAck, brokerCount)},
 	}
@@ -157,11 +166,13 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 		case c.isSilent(now, g):
 			// The reads would queue on the link, and every broker would sign them all at once when it resumes.
 			period = silentPeriod
-		case g.isActive && needsLog:
+		case g.isActive && needsLog && g.roundTrip <= c.progressBound:
 			period = followPeriod
 		case g.isActive:
 		case !isSearching && !isSurveying:
 			continue
+		case !isSurveying && c.countBetterCandidates(now, g) >= maxCandidateCount:
+			period = followerUnansweredPeriod
 		case tip == nil && !needsLog && !c.isDistant && c.isSlow(g):
 			// A read after each answer would take all the time that slow brokers have left.
 			period = followerUnansweredPeriod
@@ -191,6 +202,26 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	if needsLog {
 		c.reader.fetcher.Step(now, c.Tree, c.Sender, func() (entrytree.Attempt, bool) { return c.selectFetch(now) })
 	}
+}
+
+// isCandidate reports whether g is not in use, and answers the reads of a search.
+func (c *Client) isCandidate(now monotime.Time, g *gateway) bool {
+	return !g.isActive && g.roundTrip != 0 && g.breaker.GetProgressAge(now) <= g.roundTrip+c.progressBound
+}
+
+// countBetterCandidates returns the number of candidates that a search prefers to g, or 0 if g is yet to answer.
+// Those that were dropped come last, because a gateway that drops only appends answers the reads as well as any.
+func (c *Client) countBetterCandidates(now monotime.Time, g *gateway) (count int) {
+	if g.breaker.GetProgressAge(now) > g.roundTrip+c.Genesis.Scale(silentPeriod) {
+		return 0
+	}
+	for _, other := range c.gateways {
+		order := cmp.Or(cmp.Compare(other.droppedAt, g.droppedAt), cmp.Compare(other.roundTrip, g.roundTrip))
+		if order < 0 && c.isCandidate(now, other) {
+			count++
+		}
+	}
+	return count
 }
 
 // isSilent reports whether the link to g is stalled. A gateway probes each producer several times in progressBound.
@@ -226,7 +257,7 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 		isClosed := g.breaker.IsClosed(now)
 		if g.isActive && isClosed != g.wasClosed {
 			c.Logger.Info("log gateway breaker changed", "gateway", g.address.Node, "closed", isClosed, "progress_age", g.breaker.GetProgressAge(now))
-			c.writer.mustResend = c.writer.mustResend || isClosed
+			c.resends.isDue = c.resends.isDue || isClosed
 		}
 		g.wasClosed = isClosed
 		if g.isActive {
@@ -243,12 +274,12 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 		return isSearching
 	}
 	if activeCount == activeGatewayCount {
-		worst.isActive = false
+		worst.isActive, worst.droppedAt = false, now
 		c.Logger.Info("log gateway dropped", "gateway", worst.address.Node, "progress_age", worst.breaker.GetProgressAge(now), "round_trip", worst.roundTrip)
 	}
 	best.isActive, c.writer.activatedAt = true, now
 	// The appends from before the first gateway was selected were sent nowhere.
-	c.writer.mustResend = c.writer.mustResend || c.isStalled(now) || activeCount == 0
+	c.resends.isDue = c.resends.isDue || c.isStalled(now) || activeCount == 0
 	c.Logger.Info("log gateway selected", "gateway", best.address.Node, "round_trip", best.roundTrip)
 	return isSearching
 }
@@ -310,6 +341,16 @@ func (c *Client) sendToActive(message wire.Message) {
 			c.Sender.Send(g.address, message)
 		}
 	}
+}
+
+// findOtherActive returns the active gateway that is not g, or nil.
+func (c *Client) findOtherActive(g *gateway) *gateway {
+	for _, other := range c.gateways {
+		if other.isActive && other != g {
+			return other
+		}
+	}
+	return nil
 }
 
 // IsPreconfirming reports whether a majority of the brokers are reachable and keep up with the appends.

@@ -3,6 +3,7 @@ package logclient
 import (
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -24,10 +25,12 @@ const minStripedBytes = 64 << 10
 // hedge sends the appends through one gateway while that is fast, and through both after a late ack.
 // The gateway that then delivers more acks first becomes the primary.
 type hedge struct {
+	// budget pays for the second copies. While it is empty, the single copies take the gateways in turn.
+	budget      flow.Budget
 	primary     *gateway
 	until       monotime.Time
 	heartbeatAt monotime.Time
-	// stripe carried the last large entry.
+	// stripe carried the last entry that took the gateways in turn.
 	stripe *gateway
 }
 
@@ -44,16 +47,36 @@ func (c *Client) sendHedged(now monotime.Time, message wire.Message) {
 	}
 }
 
-// selectStripe returns the gateway for the next large entry.
-func (c *Client) selectStripe(now monotime.Time) *gateway {
-	next := c.hedge.primary
-	for _, g := range c.gateways {
-		if g.isActive && g != c.hedge.stripe && g.breaker.IsClosed(now) && g.roundTrip < c.hedge.primary.roundTrip+c.Genesis.Scale(hedgeDelay) {
-			next = g
-		}
+// selectCarrier returns the gateway for the first copy of a new entry of byteCount bytes, or nil if none is active.
+func (c *Client) selectCarrier(now monotime.Time, byteCount int) *gateway {
+	carrier := c.hedge.primary
+	if carrier == nil || !carrier.isActive {
+		carrier = c.findOtherActive(nil)
 	}
-	c.hedge.stripe = next
-	return next
+	spare := c.findOtherActive(carrier)
+	switch {
+	case spare == nil || !spare.breaker.IsClosed(now):
+		return carrier
+	case !carrier.breaker.IsClosed(now):
+		return spare
+	}
+	isStriped := byteCount >= minStripedBytes || c.isHedging(now)
+	isSpareNear := spare.roundTrip < carrier.roundTrip+c.Genesis.Scale(hedgeDelay)
+	switch {
+	case !isStriped || c.isHedging(now) && c.hedge.budget.IsAvailable(now):
+		return carrier
+	case c.isReadOverdue(now, carrier) && !c.isReadOverdue(now, spare):
+		return spare
+	case isSpareNear && spare != c.hedge.stripe && !c.isReadOverdue(now, spare):
+		carrier = spare
+	}
+	c.hedge.stripe = carrier
+	return carrier
+}
+
+// isReadOverdue reports whether a read through g is unanswered for longer than its round trip explains.
+func (c *Client) isReadOverdue(now monotime.Time, g *gateway) bool {
+	return g.breaker.GetProgressAge(now) > c.Genesis.Scale(readPeriod+2*hedgeDelay)+2*g.roundTrip
 }
 
 func (c *Client) recordFirstAck(from wire.NodeID) {
@@ -91,7 +114,7 @@ func (c *Client) hedgeIfLate(now monotime.Time, tip *chain.Entry) {
 		// A gateway's earlier speed says nothing about the present delay.
 		g.firstAckCount = 0
 		if !wasHedging && g.isActive && g != primary && !c.isBlockRefused(tip.Block) {
-			c.resend(tip, func(message wire.Message) { c.Sender.Send(g.address, message) })
+			c.resendRound(now, tip, &c.hedge.budget, g, nil)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package logclient
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
@@ -16,25 +18,18 @@ const (
 // ackLatency separates the time from an append to a majority of acks into the least time, which distance
 // and disks explain, and the rest, which is spent in queues.
 type ackLatency struct {
-	mean time.Duration
-	// least is the least sample since windowStart, and previousLeast that of the window before.
-	least, previousLeast time.Duration
-	windowStart          monotime.Time
+	mean  time.Duration
+	least flow.RecentMinimum[time.Duration]
 }
 
 func (l *ackLatency) record(now monotime.Time, sample time.Duration) {
-	if l.windowStart == 0 {
-		*l = ackLatency{mean: sample, least: sample}
-	}
-	if now-l.windowStart > leastLatencyWindow {
-		l.least, l.previousLeast, l.windowStart = sample, l.least, now
-	}
-	l.least = min(l.least, sample)
+	l.least.Record(now, leastLatencyWindow, sample)
+	l.mean = cmp.Or(l.mean, sample)
 	l.mean += (sample - l.mean) / smoothingDivisor
 }
 
 func (l *ackLatency) getQueueingDelay() time.Duration {
-	return max(0, l.mean-min(l.least, l.previousLeast))
+	return max(0, l.mean-l.least.Get())
 }
 
 // GetQueueingDelay returns how long the recent appends have waited in queues. It is 0 while the log is unhealthy.

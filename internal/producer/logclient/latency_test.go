@@ -35,6 +35,7 @@ func TestQueueingDelayExcludesARouteThatHasJustBecomeLonger(t *testing.T) {
 		l.roundTrips[gateway] = roundTrip
 	}
 	l.advance(leastLatencyWindow / 2)
-	l.writer.latency = ackLatency{mean: roundTrip + queueingDelay, least: time.Millisecond, previousLeast: time.Millisecond, windowStart: l.now}
+	l.writer.latency = ackLatency{mean: roundTrip + queueingDelay}
+	l.writer.latency.least.Record(l.now, leastLatencyWindow, time.Millisecond)
 	require.InDelta(t, queueingDelay, l.GetQueueingDelay(l.now), float64(time.Millisecond))
 }

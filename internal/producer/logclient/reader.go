@@ -22,6 +22,8 @@ const (
 type pendingRead struct {
 	nonce  uint64
 	sentAt monotime.Time
+	// sentSequence is that of the gateway when the read was sent.
+	sentSequence uint64
 	// brokers is the bit set of the brokers that have signed nonce, and confirmingCount the number of them with this producer's keys.
 	brokers         uint32
 	confirmingCount int
@@ -53,7 +55,7 @@ type reader struct {
 }
 
 func (c *Client) sendRead(now monotime.Time, g *gateway) {
-	read := pendingRead{nonce: c.Random.Uint64(), sentAt: now}
+	read := pendingRead{nonce: c.Random.Uint64(), sentAt: now, sentSequence: g.sentSequence}
 	g.reads[g.readCount%maxPendingReadCount], g.readAt = read, now
 	g.readCount++
 	c.Sender.Send(g.address, &wire.LogRead{Producer: c.Index, Nonce: read.nonce, Block: c.Tree.Final().Block + 1})
@@ -78,6 +80,7 @@ func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogV
 			}
 		}
 		c.reader.record(view, read.sentAt, g.address)
+		c.reader.fetcher.ObserveEcho(now, g.address, view.Broker, read.sentAt)
 		c.recordProofs(now, read.sentAt, view)
 		if bits.OnesCount32(read.brokers) == c.Genesis.BrokerQuorum() {
 			if roundTrip := now - read.sentAt; g.breaker.IsClosed(now) {
@@ -87,6 +90,7 @@ func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogV
 				g.roundTrip = roundTrip
 			}
 			g.breaker.Observe(now, read.sentAt)
+			g.drainedSequence = max(g.drainedSequence, read.sentSequence)
 			c.reader.provenAt = max(c.reader.provenAt, read.sentAt)
 		}
 	}

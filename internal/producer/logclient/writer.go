@@ -13,14 +13,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-const (
-	// stallTimeout is the wait for a majority of acks before appends are sent again. It scales with the interval.
-	stallTimeout = 100 * time.Millisecond
-	// A round of resent entries ends at minResendBytes, and each acknowledged round doubles that, up to maxResendBytes.
-	// Most stalls are an overload, in which nothing was lost and every resent byte delays the acks further.
-	minResendBytes = 64 << 10
-	maxResendBytes = 4 << 20
-)
+// stallTimeout is the wait for a majority of acks before a gateway is replaced. It scales with the interval.
+const stallTimeout = 100 * time.Millisecond
 
 // writer tracks the progress of the appends. After an outage it resumes from the start of the open
 // block, so the recovery time does not depend on the length of the outage.
@@ -34,17 +28,14 @@ type writer struct {
 	awaited   uint64
 	awaitedAt monotime.Time
 	latency   ackLatency
+	// quorumSequence is the last result of getQuorumSequence, which it has been since advancedAt.
+	quorumSequence uint64
+	advancedAt     monotime.Time
 
 	// announcedSeal is wire.Heartbeat.Sealed of the last heartbeat that was sent.
 	announcedSeal chain.Position
 
-	mustResend  bool
-	resentAt    monotime.Time
 	activatedAt monotime.Time
-	// resumeAfter is the sequence number at which a capped resend stopped, or 0.
-	resumeAfter uint64
-	// resendBytes is the size of the last round.
-	resendBytes int
 
 	// refusedEntries are never sent again. refusingBrokers is a bit set. Both belong to refusedBlock.
 	refusedBlock    uint64
@@ -54,13 +45,26 @@ type writer struct {
 
 // Append sends a new entry of this producer to the log.
 func (c *Client) Append(now monotime.Time, message *wire.Append) {
-	switch {
-	case c.isBlockRefused(message.Entry.Block):
-	case len(message.Entry.Encoded) >= minStripedBytes && !c.isHedging(now):
-		c.Sender.Send(c.selectStripe(now).address, message)
-	default:
-		c.sendHedged(now, message)
+	if c.isBlockRefused(message.Entry.Block) {
+		return
 	}
+	byteCount := len(message.Entry.Encoded)
+	c.hedge.budget.Deposit(now, byteCount)
+	c.resends.budget.Deposit(now, byteCount)
+	carrier := c.selectCarrier(now, byteCount)
+	if carrier == nil {
+		return
+	}
+	c.sendAppend(carrier, message)
+	if spare := c.findOtherActive(carrier); spare != nil && c.isHedging(now) && c.hedge.budget.IsAvailable(now) {
+		c.hedge.budget.Withdraw(now, byteCount)
+		c.sendAppend(spare, message)
+	}
+}
+
+func (c *Client) sendAppend(g *gateway, message *wire.Append) {
+	g.sentSequence = max(g.sentSequence, message.Entry.Sequence)
+	c.Sender.Send(g.address, message)
 }
 
 // SendHeartbeat sends a signed heartbeat to the log. No ack shows a lost heartbeat, so some take both paths.
@@ -122,9 +126,15 @@ func (c *Client) isBlockRefused(block uint64) bool {
 
 // getQuorumSequence returns the greatest sequence number in the chain of tip that a majority has acknowledged.
 func (c *Client) getQuorumSequence(tip *chain.Entry) uint64 {
+	return c.getMajoritySequence(tip, func(broker int) chain.Position { return c.writer.acked[broker] })
+}
+
+// getMajoritySequence returns the greatest sequence number in the chain of tip that the positions of a majority reach.
+func (c *Client) getMajoritySequence(tip *chain.Entry, getPosition func(broker int) chain.Position) uint64 {
 	var buffer [chain.MaxBrokerCount]uint64
 	sequences := buffer[:len(c.writer.acked)]
-	for broker, position := range c.writer.acked {
+	for broker := range sequences {
+		position := getPosition(broker)
 		if position.Block+1 >= tip.Block && c.Tree.Contains(tip, position) {
 			sequences[broker] = position.Sequence
 		}
@@ -158,11 +168,14 @@ func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 		acked = c.getQuorumSequence(tip)
 	}
 	// An ack after a resend measures the outage, not the queues.
-	if w.awaited != 0 && acked >= w.awaited && w.resentAt < w.awaitedAt {
+	if w.awaited != 0 && acked >= w.awaited && c.resends.sentAt < w.awaitedAt {
 		w.latency.record(now, now-w.awaitedAt)
 	}
+	if acked != w.quorumSequence {
+		w.quorumSequence, w.advancedAt = acked, now
+	}
 	if tip == nil || acked == tip.Sequence {
-		w.awaited, w.resumeAfter, w.mustResend = 0, 0, false
+		w.awaited, c.resends.resumeAfter, c.resends.isDue = 0, 0, false
 		w.sent = w.sent[:0]
 		w.breaker.Observe(now, now)
 		return
@@ -171,9 +184,6 @@ func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 	w.breaker.Observe(now, w.sent.dropAcknowledged(acked))
 	if acked >= w.awaited || w.awaited > tip.Sequence {
 		w.awaited, w.awaitedAt = tip.Sequence, now
-	}
-	if w.resumeAfter != 0 && acked >= w.resumeAfter {
-		w.mustResend = true
 	}
 }
 
@@ -194,37 +204,4 @@ func (c *Client) isStalled(now monotime.Time) bool {
 // hasWaited reports whether an entry has lacked a majority of acks for longer than timeout.
 func (w *writer) hasWaited(now monotime.Time, timeout time.Duration) bool {
 	return w.awaited != 0 && now-w.awaitedAt > timeout
-}
-
-// resendIfStalled sends the unacknowledged entries of the open block again, if a gateway can deliver them.
-func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
-	w := &c.writer
-	// The pause between rounds grows with the stall, so that resending cannot sustain an overload.
-	pause := min(now-w.awaitedAt, 2*c.progressBound) / 2
-	isDue := w.mustResend || c.isStalled(now) && now-w.resentAt > max(pause, c.getStallTimeout())
-	if !isDue || !c.hasClosedGateway(now) || c.isBlockRefused(tip.Block) {
-		return
-	}
-	w.mustResend, w.resentAt = false, now
-	c.resend(tip, c.sendToActive)
-}
-
-// resend passes the unacknowledged entries of the open block to send.
-func (c *Client) resend(tip *chain.Entry, send func(wire.Message)) {
-	w := &c.writer
-	acked, byteCount := c.getQuorumSequence(tip), 0
-	if w.resumeAfter == 0 || acked < w.resumeAfter {
-		w.resendBytes = 0
-	}
-	w.resumeAfter, w.resendBytes = 0, min(max(2*w.resendBytes, minResendBytes), maxResendBytes)
-	for _, entry := range c.Tree.GetBlockEntries(tip) {
-		if entry.Sequence <= acked || slices.Contains(w.refusedEntries, entry.Hash) {
-			continue
-		}
-		send(&wire.Append{Entry: entry})
-		if byteCount += len(entry.Encoded); byteCount >= w.resendBytes && entry.Producer == c.Index {
-			w.resumeAfter = entry.Sequence
-			return
-		}
-	}
 }

@@ -145,6 +145,8 @@ type Fetch struct {
 	// Broker and Producer route the request and the result through a gateway on LaneLog.
 	Broker   uint8 `proto:"5"`
 	Producer uint8 `proto:"6"`
+	// MaxBytes, unless it is 0, bounds the entries of the result. A result always has room for one entry.
+	MaxBytes uint64 `proto:"7"`
 }
 
 // FetchResult answers a Fetch with consecutive entries, oldest first. It may stop before the target,

@@ -28,8 +28,11 @@ func (t *Tree) AnswerPeerFetch(request *wire.Fetch) *wire.FetchResult {
 	return t.answerFetch(request, maxPeerFetchBytes)
 }
 
-// answerFetch ends the result with the block that reaches maxFetchBytes, or at byteLimit.
+// answerFetch ends the result with the block that reaches maxFetchBytes, or at byteLimit or the request's own.
 func (t *Tree) answerFetch(request *wire.Fetch, byteLimit int) *wire.FetchResult {
+	if request.MaxBytes != 0 {
+		byteLimit = int(min(uint64(byteLimit), request.MaxBytes))
+	}
 	result := &wire.FetchResult{ID: request.ID, Producer: request.Producer}
 	target := t.entries[request.Target.Hash]
 	if target == nil || t.runs[target.Hash] == nil {

@@ -2,12 +2,11 @@ package entrytree
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -27,24 +26,23 @@ func TestPeerFetchRunsToTheEndOfTheBlock(t *testing.T) {
 		}
 		source.Insert(entry)
 	}
-	var fetcher Fetcher
-	// Blocks 1 and 2, then block 3 in two parts. The timeout grows with the previous result.
-	for _, expected := range []struct {
-		byteCount int
-		timeout   time.Duration
-	}{{12 * entryBytes, time.Second}, {maxPeerFetchBytes, 3 * time.Second}, {12 * entryBytes, 7 * time.Second}} {
-		result := source.AnswerPeerFetch(fetcher.newRequest(monotime.Origin, time.Second, requester, branch.Head().Position(), nil))
-		require.Equal(t, monotime.Origin+expected.timeout, fetcher.nextAt)
-		fetcher.recordResult(monotime.Origin, result)
-		require.InDelta(t, expected.byteCount, fetcher.lastByteCount, entryBytes/2)
-		for _, entry := range result.Entries {
+	// Blocks 1 and 2, then block 3 in two parts.
+	for _, expectedBytes := range []int{12 * entryBytes, maxPeerFetchBytes, 12 * entryBytes} {
+		known := []chain.Position{requester.Best().Position()}
+		byteCount := 0
+		for _, entry := range source.AnswerPeerFetch(&wire.Fetch{Target: branch.Head().Position(), Known: known}).Entries {
+			byteCount += len(entry.Encoded)
 			requester.Insert(entry)
 		}
+		require.InDelta(t, expectedBytes, byteCount, entryBytes/2)
 	}
 	require.False(t, requester.Lacks(branch.Head().Position()))
-	later := monotime.Origin + time.Minute
-	fetcher.newRequest(later, time.Second, requester, branch.Head().Position(), nil)
-	require.Equal(t, later+time.Second, fetcher.nextAt, "the first request of a later fetch")
+
+	request := &wire.Fetch{Target: branch.Head().Position(), Known: []chain.Position{branch.Entries[1].Position()}}
+	for maxBytes, expectedCount := range map[uint64]int{1: 1, 2*entryBytes + 1: 2} {
+		request.MaxBytes = maxBytes
+		require.Len(t, source.AnswerPeerFetch(request).Entries, expectedCount, "MaxBytes %d", maxBytes)
+	}
 }
 
 func TestRootedTreeKeepsSecondsOfAFastStreamAfterAGap(t *testing.T) {

@@ -132,14 +132,15 @@ func TestFetchCopiesAChain(t *testing.T) {
 		}
 		var fetcher Fetcher
 		for requestCount := 0; requester.Lacks(target.Position()); requestCount++ {
-			result := source.AnswerFetch(fetcher.newRequest(monotime.Origin, 0, requester, target.Position(), head))
+			var requests requestRecorder
+			fetcher.Step(monotime.Origin, requester, &requests, func() (Attempt, bool) {
+				return Attempt{Target: target.Position(), Head: head}, true
+			})
+			result := source.AnswerFetch(requests[0])
 			if count := len(result.Entries); count == 0 || count*len(sharedBody) > maxFetchBytes || requestCount > len(model.entries) {
 				t.Fatalf("seed %d: request %d got %d entries", seed, requestCount, count)
 			}
-			fetcher.recordResult(monotime.Origin, result)
-			for _, entry := range result.Entries {
-				requester.Insert(entry)
-			}
+			fetcher.HandleResult(monotime.Origin, result, func(entry *chain.Entry) int { return len(requester.Insert(entry)) })
 		}
 	}
 }

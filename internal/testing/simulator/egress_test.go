@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // egressRatios holds the bytes that a leader sent on each lane, per byte of its new entries.
@@ -51,7 +50,7 @@ func (s scenario) measureEgress(leader *node, duration time.Duration) egressRati
 }
 
 // A queue on the leader's outgoing links delays messages and loses none. Every additional copy lengthens that queue.
-func TestKnownIssueQueueingDelayMultipliesLeaderEgress(t *testing.T) {
+func TestQueueingDelayDoesNotMultiplyLeaderEgress(t *testing.T) {
 	t.Parallel()
 	const maxGrowthFactor = 1.5
 	for _, testCase := range []struct {
@@ -77,13 +76,10 @@ func TestKnownIssueQueueingDelayMultipliesLeaderEgress(t *testing.T) {
 			baseline := s.measureEgress(leader, time.Second)
 			s.addLinkFault("delay", linkFault{from: leader.toSet(), to: receivers, delay: testCase.delay})
 			delayed := s.measureEgress(leader, time.Second)
-			knownbug.ExpectFailure(t, "promise-60", func() error {
-				if delayed.getTotal() <= maxGrowthFactor*baseline.getTotal() {
-					return nil
-				}
-				return fmt.Errorf("delay %s: %s bytes sent per entry byte, expected at most %.1f times %s",
+			if delayed.getTotal() > maxGrowthFactor*baseline.getTotal() {
+				t.Errorf("delay %s: %s bytes sent per entry byte, expected at most %.1f times %s",
 					testCase.delay, delayed, maxGrowthFactor, baseline)
-			})
+			}
 		})
 	}
 }

@@ -1,0 +1,60 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+)
+
+func TestCopiesStayWithinTheirShare(t *testing.T) {
+	const duration, period = time.Minute, time.Millisecond
+	for _, entryBytes := range []int{100, 10_000, 1 << 20} {
+		var budget Budget
+		newBytes, copiedBytes := 0, 0
+		for now := monotime.Origin; now < monotime.Origin+duration; now += period {
+			budget.Deposit(now, entryBytes)
+			newBytes += entryBytes
+			for budget.IsAvailable(now) {
+				budget.Withdraw(now, entryBytes)
+				copiedBytes += entryBytes
+			}
+		}
+		allowedBytes := CopyShare*float64(newBytes) + FloorBytesPerSecond*(duration+SavingDuration).Seconds()
+		require.LessOrEqual(t, float64(copiedBytes), allowedBytes+float64(entryBytes), "entries of %d bytes", entryBytes)
+		require.Greater(t, float64(copiedBytes), 0.95*allowedBytes, "entries of %d bytes", entryBytes)
+	}
+}
+
+func TestBudgetSavesForSavingDurationAtMost(t *testing.T) {
+	const bytesPerSecond = 10 << 20
+	var budget Budget
+	now := monotime.Origin
+	for ; now < monotime.Origin+time.Minute; now += time.Millisecond {
+		budget.Deposit(now, bytesPerSecond/1000)
+	}
+	require.InEpsilon(t, (CopyShare*bytesPerSecond+FloorBytesPerSecond)*SavingDuration.Seconds(), budget.balance, 0.01)
+}
+
+func TestTransferSizeConvergesOnTheQueueingDelay(t *testing.T) {
+	for _, bytesPerSecond := range []int{4 << 20, 12 << 20, 120 << 20} {
+		const roundTrip = time.Millisecond
+		var size TransferSize
+		var duration time.Duration
+		for range 10 {
+			duration = time.Duration(size.Get()) * time.Second / time.Duration(bytesPerSecond)
+			size.RecordPart(size.Get(), roundTrip+duration, roundTrip)
+		}
+		require.InDelta(t, MaxQueueingDelay*3/4, duration, float64(MaxQueueingDelay/4), "%d bytes/s", bytesPerSecond)
+	}
+}
+
+func TestRecentMinimumForgetsAfterTwoPeriods(t *testing.T) {
+	var minimum RecentMinimum[int]
+	for index, expected := range []int{0, 0, 0, 0, 2, 2, 4} {
+		minimum.Record(monotime.Origin+time.Duration(index)*600*time.Millisecond, time.Second, index)
+		require.Equal(t, expected, minimum.Get(), "sample %d", index)
+	}
+}

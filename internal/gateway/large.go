@@ -5,11 +5,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 const (
-	// largeWindowBytes bounds the large payments between a gateway and their first execution.
+	// largeWindowBytes bounds the large payments between a gateway and their first execution, at any rate.
 	largeWindowBytes = 2 << 20
 	// maxBufferedResendBytes bounds the accepted payments that are admitted to the buffer, so that a client's large payment
 	// waits behind few of them, and small ones do not run far ahead of their large predecessors.
@@ -28,6 +29,9 @@ type largeWindow struct {
 	bufferedResendBytes int
 	// byteCount is the size of the payments with isInWindow.
 	byteCount int
+	// rate measures the payments that leave the window. It sizes the window, or the bursts of all gateways would fill
+	// the leader's link, and move on with each change of leader.
+	rate flow.RateMeter
 }
 
 // paymentHeap implements heap.Interface by payment.order, and maintains payment.bufferIndex.
@@ -67,8 +71,11 @@ func (w *largeWindow) removeBuffered(p *payment) {
 	}
 }
 
-func (w *largeWindow) removeFromWindow(p *payment) {
+func (w *largeWindow) removeFromWindow(now monotime.Time, p *payment, hasArrived bool) {
 	if p.isInWindow {
+		if hasArrived {
+			w.rate.Add(now, p.byteCount)
+		}
 		p.isInWindow, w.byteCount = false, w.byteCount-p.byteCount
 	}
 }
@@ -76,7 +83,13 @@ func (w *largeWindow) removeFromWindow(p *payment) {
 func (w *largeWindow) hasRoomForResend() bool { return w.bufferedResendBytes < maxBufferedResendBytes }
 
 func (t *tracker) releaseBuffered(now monotime.Time) {
-	for w := &t.large; len(w.buffered) > 0 && w.byteCount < largeWindowBytes; {
+	w := &t.large
+	if len(w.buffered) == 0 {
+		return
+	}
+	roundTrip := t.upstream.producers[t.upstream.liveProducer].queue.GetLeastRoundTrip()
+	windowBytes := min(flow.GetWindowBytes(w.rate.GetBytesPerSecond(now), roundTrip), largeWindowBytes)
+	for len(w.buffered) > 0 && w.byteCount < windowBytes {
 		p := w.buffered[0]
 		if p.isAccepted && p.rejectIf == 0 {
 			// The time in the buffer must not shorten the wait at the leader.
@@ -91,6 +104,6 @@ func (t *tracker) releaseBuffered(now monotime.Time) {
 func (t *tracker) handleDequeued(now monotime.Time, hash common.Hash) {
 	if p := t.byHash[hash]; p != nil && p.stage == stageSent {
 		p.dequeuedAt = now
-		t.large.removeFromWindow(p)
+		t.large.removeFromWindow(now, p, true)
 	}
 }

@@ -404,10 +404,10 @@ func (m *clusterModel) checkSignatures(budget int) {
 
 func (m *clusterModel) stepLeader() {
 	for isDue := true; isDue; isDue = m.sequencer.CountQueued() > 0 {
-		if m.sequencer.ExecuteBatch(m.now) == 0 {
+		if m.sequencer.ExecuteBatch(m.now, sequencer.UnlimitedRoom) == 0 {
 			continue
 		}
-		batch, _ := m.sequencer.TakeBatch(m.now)
+		batch, _ := m.sequencer.TakeBatch()
 		m.runAfter(modelCommitDelay, func() {
 			for _, g := range m.gateways {
 				g.HandleMessage(m.now, modelLeader, &wire.Append{Entry: batch})

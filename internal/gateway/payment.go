@@ -347,7 +347,7 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 		t.large.removeBuffered(p)
 	}
 	if next != stageQueued && next != stageSent {
-		t.large.removeFromWindow(p)
+		t.large.removeFromWindow(now, p, next != stageBuffered)
 	}
 	if next == stageInChain {
 		p.inConnection.recordSequencing()

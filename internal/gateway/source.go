@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -40,8 +41,9 @@ type sourcePreference struct {
 	// brokerOffset rotates the choice of broker, until brokerOffsetUntil.
 	brokerOffset      int
 	brokerOffsetUntil monotime.Time
-	// producer had an entry that the source lacked, and is preferred until producerUntil.
+	// producer had an entry that the source lacked, and is preferred until producerUntil or the end of leader's turn.
 	producer      wire.NodeID
+	leader        uint8
 	producerUntil monotime.Time
 	// No producer is followed before queuedUntil, which queuePenalty has set.
 	queuedUntil  monotime.Time
@@ -71,7 +73,8 @@ func (s *stream) findProducer(now monotime.Time) (wire.NodeID, bool) {
 		return wire.NodeID{}, false
 	}
 	producer := producers[0]
-	if now < p.producerUntil && slices.Contains(producers, p.producer) {
+	leader, _ := s.upstream.findRoutingLeader(now)
+	if now < p.producerUntil && leader == p.leader && slices.Contains(producers, p.producer) {
 		producer = p.producer
 	}
 	if !s.isQueued(now, producer) {
@@ -135,6 +138,7 @@ func (s *stream) leaveSource(now monotime.Time, supplier wire.NodeID) {
 	p, brokerCount := &s.preference, len(s.upstream.brokers)
 	if supplier.Role == wire.RoleProducer {
 		p.producer, p.producerUntil = supplier, now+s.genesis.Scale(logPenalty)
+		p.leader, _ = s.upstream.findRoutingLeader(now)
 	}
 	if s.source.Role != wire.RoleBroker {
 		return
@@ -147,6 +151,18 @@ func (s *stream) leaveSource(now monotime.Time, supplier wire.NodeID) {
 
 // isQueued reports whether the answers of producer wait behind other data, and the stream would add to that.
 func (s *stream) isQueued(now monotime.Time, producer wire.NodeID) bool {
-	return s.upstream.producers[producer.Index].queue.GetDelay() > flow.MaxQueueingDelay &&
-		s.rate.GetBytesPerSecond(now) > lightStreamBytesPerSecond
+	delay := s.upstream.producers[producer.Index].queue.GetDelay()
+	if delay <= flow.MaxQueueingDelay || !s.isHeavy(now) {
+		return false
+	}
+	// A delay that the links of all brokers have too is that of the gateway's own route.
+	sharedDelay := time.Duration(math.MaxInt64)
+	for index := range s.upstream.brokers {
+		sharedDelay = min(sharedDelay, s.upstream.brokers[index].queue.GetDelay())
+	}
+	return delay-sharedDelay > flow.MaxQueueingDelay
+}
+
+func (s *stream) isHeavy(now monotime.Time) bool {
+	return s.rate.GetBytesPerSecond(now) > lightStreamBytesPerSecond
 }

@@ -22,6 +22,8 @@ const (
 	fetchTimeout = 30 * time.Millisecond
 	// deliveryTimeout is the time after its last new entry for which a source counts as delivering.
 	deliveryTimeout = 100 * time.Millisecond
+	// maxLogLag is the time by which a heavy stream of the log may trail the commits before a producer is asked.
+	maxLogLag = 150 * time.Millisecond
 )
 
 // stream chooses the node whose entries the gateway follows, and fills the gaps that it leaves.
@@ -79,7 +81,7 @@ func (s *stream) fillGap(now monotime.Time) monotime.Time {
 		return now + s.genesis.Interval()
 	}
 	if !tree.Lacks(s.gapTarget) {
-		if s.attemptCount == 0 {
+		if s.attemptCount == 0 || s.isDelivering(now) {
 			s.gapSince, s.extraDelay = now, s.extraDelay-s.extraDelay/64
 		}
 		s.gapTarget, s.attemptCount = target, 0
@@ -99,8 +101,13 @@ func (s *stream) listFetchSources(now monotime.Time) (sources []wire.NodeID) {
 		// An embedded gateway can show only what its sealer has, and so holds no more than that.
 		return []wire.NodeID{s.id}
 	}
-	if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound && s.source.Role == wire.RoleBroker {
+	hasLogFailed := s.source.Role != wire.RoleBroker || now < s.preference.producerUntil && !s.isDelivering(now)
+	if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound && !hasLogFailed {
 		sources = append(sources, broker)
+	}
+	// On slow links the two further hops of the log take that long, and a producer would win each fetch.
+	if s.source.Role == wire.RoleBroker && s.isHeavy(now) && s.isDelivering(now) && now-s.gapSince < s.genesis.Scale(maxLogLag) {
+		return sources
 	}
 	return append(sources, s.upstream.listProducers(now)...)
 }

@@ -58,6 +58,7 @@ type brokerLink struct {
 	breaker breaker.Breaker
 	// tipBlock is the block of the tip in the newest report.
 	tipBlock uint64
+	queue    flow.QueueMeter
 }
 
 // upstreamOwner receives the events of an upstream that affect the payments in flight or the stream.
@@ -252,6 +253,7 @@ func (u *upstream) handleBrokerReport(now monotime.Time, from wire.Address, repo
 		link := &u.brokers[from.Node.Index]
 		link.breaker.Observe(now, sentAt)
 		link.tipBlock = report.Tip.Block
+		link.queue.RecordRoundTrip(now, sentAt)
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
 		u.owner.handleEcho(now, from.Node, sentAt)
 	}

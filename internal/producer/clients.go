@@ -154,7 +154,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		return
 	}
 	leader, nextHop := m.rotation.GetLeader(now)
-	isOverloaded := leader == m.index && m.sequencer.IsOverloaded()
+	isOverloaded := leader == m.index && (m.sequencer.IsOverloaded() || m.isReplicationOverloaded(now))
 	nextHandover := m.rotation.PlanHandover(now)
 	var heartbeat *wire.Heartbeat
 	for index := range m.clients.probes {

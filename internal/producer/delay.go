@@ -46,14 +46,14 @@ func (p *pendingWork) getDelay(now monotime.Time) (delay time.Duration) {
 }
 
 // measureDelay returns the age of the oldest work that was unfinished just before the step at now: that step itself, a write,
-// a follower's signature checks, a leader's queue, or the history.
+// a follower's signature checks, a leader's queue or link, or the history.
 func (m *Machine) measureDelay(now monotime.Time) time.Duration {
 	delay := m.pendingWork.getDelay(now)
 	// A follower's loop has little to do, so only its checks show a lack of CPU time before its turn. A leader's own threads preempt its checks.
 	if m.rotation.Role() == rotation.RoleFollower {
 		delay = max(delay, m.environment.GetVerifierStallDuration())
 	} else {
-		delay = max(delay, m.measureQueueDelay(now))
+		delay = max(delay, m.measureQueueDelay(now), m.getReplicationDelay(now))
 	}
 	if m.isArchiveLagAbove(slowArchiveLagBlocks) {
 		delay = max(delay, m.genesis.Scale(fitness.MaxDelay))

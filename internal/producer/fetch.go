@@ -85,6 +85,9 @@ func (m *Machine) observeEcho(now monotime.Time, peer uint8, status *wire.PeerSt
 	// An echo of an earlier process has another clock origin.
 	if sentAt <= now && now-sentAt < maxEchoAge {
 		m.fetchers.peers[peer].ObserveEcho(now, getPeerAddress(peer), 0, sentAt)
+		// A status of the same step follows the other messages, or precedes them by so little that they count as delivered.
+		m.forwarding.windows[peer].RecordDelivered(now, uint64(sentAt))
+		m.replication.soloWindows[peer].RecordDelivered(now, uint64(sentAt))
 	}
 }
 

@@ -85,6 +85,7 @@ func (m *Machine) handleStatus(now monotime.Time, sender uint8, status *wire.Pee
 		m.finalityCertifier.recordVotes(sender, status.FinalityVotes)
 		m.environment.AddFinalityVotes(sender, status.FinalityVotes)
 		m.rotation.HandleStatus(now, sender, status)
+		m.replication.peerHeads[sender], m.replication.statusTimes[sender] = status.Head, now
 		m.observeEcho(now, sender, status)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -27,6 +28,9 @@ type forwarding struct {
 	lossCount     uint64
 	countedAt     monotime.Time
 	isLossPending bool
+	// windows bound the requests that each peer has not echoed, by their send time. The votes follow them on that link,
+	// and after a change of leader they are a whole backlog.
+	windows [membership.IndexLimit]flow.Window
 }
 
 type pendingSubmit struct {
@@ -46,7 +50,10 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 	}
 	// Consecutive nonces of a sender may all have different origins, so each origin has a Submit of its own.
 	var pending []pendingSubmit
-	for sentBytes := 0; sentBytes < maxForwardBytesPerStep; {
+	window := &m.forwarding.windows[nextHop]
+	// The rate of the chain opens the window of a link that has not carried requests lately.
+	room := window.GetRoom(now) + m.replication.window.GetSize(now) - flow.MinTransferBytes
+	for sentBytes := 0; sentBytes < min(room, maxForwardBytesPerStep); {
 		request := m.sequencer.TakeForForwarding(now)
 		if request == nil {
 			break
@@ -72,6 +79,7 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 	for _, p := range pending {
 		m.environment.Send(getPeerAddress(nextHop), p.submit)
 		m.forwarding.sentAt[nextHop] = now
+		window.RecordSent(now, uint64(now), p.byteCount)
 	}
 }
 

@@ -121,6 +121,7 @@ type Machine struct {
 	clients      clients
 	publisher    publisher
 	forwarding   forwarding
+	replication  replication
 	voidReports  voidReports
 	pendingWork  pendingWork
 	recentBlocks recentBlocks
@@ -195,6 +196,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.sequencer.AdoptVoids(message.Notices)
 		}
 	case *wire.Append:
+		m.replication.window.RecordReceived(now, len(message.Entry.Encoded))
 		m.receiveEntry(now, from, message.Entry)
 	case *wire.Heartbeat:
 		m.receiveFinalityCertificates(message.FinalityCertificates)
@@ -242,12 +244,13 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		}
 	}
 	m.stepQuarantine(now)
-	m.rotation.ObserveDelay(now, m.measureDelay(now))
+	m.rotation.ObserveDelay(now, m.measureDelay(now), m.isLinkFull(now))
 	m.recentBlocks.expire(now, m.genesis.Scale(recentBlockPeriod))
 	m.finalize(now)
 	m.applyDistanceSettings()
 	m.connectDetached(now)
 	m.pruneArchived()
+	m.updateReplication(now)
 	for range maxActionsPerStep {
 		action := m.rotation.Step(now, m.getDiskLatency(now), evidence)
 		if action.Kind == rotation.ActionNone {
@@ -284,6 +287,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.answerProbes(now)
 	m.answerRouteProbes(now)
 	m.log.SetDistant(m.rotation.Ranker.HasDistantQuorum(now))
+	m.log.SetLinkFull(m.isLinkFull(now))
 	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))
 	m.fetchMissing(now)
 
@@ -377,7 +381,7 @@ func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
 func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
 	message := &wire.Append{Entry: entry, Origins: m.listWaitingGateways()}
 	m.log.Append(now, message)
-	m.sendToPeers(message)
+	m.replicateEntry(now, message)
 	m.sendToSubscribers(now, message)
 	connected := m.tree.Insert(entry)
 	m.storage.queue.Add(entry)

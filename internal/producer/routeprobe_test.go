@@ -45,7 +45,7 @@ func TestFollowerWithStalledChecksDelaysItsRoute(t *testing.T) {
 			machine.rotation.HandleStatus(now, 1, &wire.PeerStatus{
 				Incarnation: 1, Clock: uint64(now), EchoToken: environment.peerToken, EchoClock: uint64(now), Voter: true, HearsReceiver: true, Leader: 1, LeadingEpoch: 1,
 			})
-			machine.rotation.ObserveDelay(now, machine.measureDelay(now))
+			machine.rotation.ObserveDelay(now, machine.measureDelay(now), false)
 			machine.rotation.SendStatuses(now, environment)
 			machine.answerRouteProbes(now)
 		}

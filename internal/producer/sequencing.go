@@ -2,7 +2,6 @@ package producer
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 )
 
@@ -73,17 +72,11 @@ func (m *Machine) finishBlock(now monotime.Time) {
 
 // executeBatch reports whether it has made a draft.
 func (m *Machine) executeBatch(now monotime.Time) bool {
-	head := m.rotation.Head()
-	peerSequence, logSequence := head.Sequence, head.Sequence
-	if m.rotation.Role() == rotation.RoleLeader {
-		peerSequence = m.rotation.Finality.Committed().Sequence
+	room := m.getBatchRoom(now)
+	if room.SmallBytes <= 0 {
+		return false
 	}
-	// The acks of a distant log are late whatever the load, so a wait for them would relieve nothing.
-	if m.log.GetLeastRoundTrip() < sequencer.MaxLogHold {
-		logSequence = m.log.GetPacingSequence(now, head)
-	}
-	m.sequencer.ObserveReplication(now, peerSequence, logSequence)
-	paymentCount := m.sequencer.ExecuteBatch(now)
+	paymentCount := m.sequencer.ExecuteBatch(now, room)
 	if paymentCount == 0 {
 		return false
 	}
@@ -113,7 +106,7 @@ func (m *Machine) emitAllBatches(now monotime.Time) {
 }
 
 func (m *Machine) emitBatch(now monotime.Time) {
-	batch, requests := m.sequencer.TakeBatch(now)
+	batch, requests := m.sequencer.TakeBatch()
 	m.counters.PaymentCount += uint64(len(requests))
 	var origin *client
 	for _, request := range requests {

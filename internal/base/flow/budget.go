@@ -31,10 +31,13 @@ const (
 type Budget struct {
 	balance   float64
 	updatedAt monotime.Time
+	// rate bounds the balance, so that the savings of a fast stream are not spent on one that has slowed down.
+	rate RateMeter
 }
 
 // Deposit credits the share of byteCount new bytes.
 func (b *Budget) Deposit(now monotime.Time, byteCount int) {
+	b.rate.Add(now, byteCount)
 	b.update(now)
 	b.balance += CopyShare * float64(byteCount)
 }
@@ -54,5 +57,6 @@ func (b *Budget) IsAvailable(now monotime.Time) bool {
 func (b *Budget) update(now monotime.Time) {
 	elapsed := min(now-b.updatedAt, SavingDuration).Seconds()
 	b.balance += elapsed * (FloorBytesPerSecond - max(b.balance, 0)/SavingDuration.Seconds())
+	b.balance = min(b.balance, (FloorBytesPerSecond+CopyShare*b.rate.GetBytesPerSecond(now))*SavingDuration.Seconds())
 	b.updatedAt = now
 }

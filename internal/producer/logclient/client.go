@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/breaker"
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -93,6 +94,7 @@ type Client struct {
 	// progressBound is the age of proven progress at which a breaker opens.
 	progressBound time.Duration
 	isDistant     bool
+	isLinkFull    bool
 	gateways      []*gateway
 	surveyAt      monotime.Time
 	// surveyedRoundTrip is the least round trip of an active gateway at surveyAt.
@@ -232,6 +234,15 @@ func (c *Client) isSilent(now monotime.Time, g *gateway) bool {
 // SetDistant says whether the producer's peers are far away, which makes distance the likely cause of a slow log.
 // Otherwise it is load, and more reads would prolong it.
 func (c *Client) SetDistant(isDistant bool) { c.isDistant = isDistant }
+
+// SetLinkFull says whether the entries for the peers are queued too. The cause of a late ack is then the producer's own
+// link, which every gateway shares, so only proven losses are sent again.
+func (c *Client) SetLinkFull(isLinkFull bool) { c.isLinkFull = isLinkFull }
+
+// mayCopy reports whether budget may pay for another copy.
+func (c *Client) mayCopy(now monotime.Time, budget *flow.Budget) bool {
+	return !c.isLinkFull && budget.IsAvailable(now)
+}
 
 // needsOverlappingReads reports whether g has a current proof, which the answer to a read that is sent after the
 // previous answer would renew too late.

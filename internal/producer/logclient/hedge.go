@@ -63,7 +63,7 @@ func (c *Client) selectCarrier(now monotime.Time, byteCount int) *gateway {
 	isStriped := byteCount >= minStripedBytes || c.isHedging(now)
 	isSpareNear := spare.roundTrip < carrier.roundTrip+c.Genesis.Scale(hedgeDelay)
 	switch {
-	case !isStriped || c.isHedging(now) && c.hedge.budget.IsAvailable(now):
+	case !isStriped || c.isHedging(now) && c.mayCopy(now, &c.hedge.budget):
 		return carrier
 	case c.isReadOverdue(now, carrier) && !c.isReadOverdue(now, spare):
 		return spare

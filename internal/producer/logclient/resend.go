@@ -31,6 +31,8 @@ type resends struct {
 	carrier   *gateway
 	// resumeAfter is the sequence number at which the last round stopped short of the tip, or 0.
 	resumeAfter uint64
+	// completedAt is when the acks reached resumeAfter, or 0.
+	completedAt monotime.Time
 	// lastSequence is the last entry of the last round.
 	lastSequence uint64
 }
@@ -41,7 +43,7 @@ func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
 	// The pause between rounds grows with the stall.
 	pause := max(min(now-w.awaitedAt, 2*c.progressBound)/2, c.getStallTimeout())
 	isStalled := c.isStalled(now) && now-w.advancedAt > c.getStallTimeout() && now-r.sentAt > pause
-	isContinued := r.resumeAfter != 0 && w.quorumSequence >= r.resumeAfter
+	isContinued := c.isResendContinued(now, tip)
 	if !r.isDue && !isStalled && !isContinued || !c.hasClosedGateway(now) || c.isBlockRefused(tip.Block) {
 		return
 	}
@@ -58,8 +60,27 @@ func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
 	}
 }
 
-// resendRound sends the oldest unacknowledged entries of the open block through carrier, and through spare too if that
-// is not nil and the budget of the hedges permits. It reports whether it has sent any.
+// isResendContinued reports whether the last round is acknowledged, and the next entries seem lost too. The acks of late
+// originals complete a round as well, but they do not stop there.
+func (c *Client) isResendContinued(now monotime.Time, tip *chain.Entry) bool {
+	w, r := &c.writer, &c.resends
+	if r.resumeAfter == 0 || w.quorumSequence < r.resumeAfter {
+		return false
+	}
+	if r.completedAt == 0 {
+		r.completedAt = w.advancedAt
+	}
+	if w.advancedAt > r.completedAt {
+		r.resumeAfter = 0
+		return false
+	}
+	heldSequence, lostSequence := c.findLostRange(now, tip)
+	isNextLost := heldSequence <= w.quorumSequence && w.quorumSequence < lostSequence
+	return isNextLost || r.byteCount > minResendBytes || now-r.completedAt >= c.Genesis.Scale(hedgeDelay)
+}
+
+// resendRound sends the oldest unacknowledged entries of the open block through carrier. A first round takes spare too,
+// if that is not nil and the budget of the hedges permits. It reports whether it has sent any.
 func (c *Client) resendRound(now monotime.Time, tip *chain.Entry, budget *flow.Budget, carrier, spare *gateway) bool {
 	r, ackedSequence := &c.resends, c.writer.quorumSequence
 	maxByteCount := minResendBytes
@@ -76,7 +97,7 @@ func (c *Client) resendRound(now monotime.Time, tip *chain.Entry, budget *flow.B
 		isLost := heldSequence < entry.Sequence && entry.Sequence <= lostSequence
 		// A broker acknowledges only this producer's entries, so a round that ended with another's would get no ack.
 		isComplete := last == nil || last.Producer == c.Index
-		if isComplete && (byteCount >= maxByteCount || !isLost && !budget.IsAvailable(now)) {
+		if isComplete && (byteCount >= maxByteCount || !isLost && !c.mayCopy(now, budget)) {
 			break
 		}
 		if !isLost {
@@ -84,7 +105,7 @@ func (c *Client) resendRound(now monotime.Time, tip *chain.Entry, budget *flow.B
 		}
 		message := &wire.Append{Entry: entry}
 		c.sendAppend(carrier, message)
-		if spare != nil && c.hedge.budget.IsAvailable(now) {
+		if spare != nil && maxByteCount == minResendBytes && c.mayCopy(now, &c.hedge.budget) {
 			c.hedge.budget.Withdraw(now, len(entry.Encoded))
 			c.sendAppend(spare, message)
 		}
@@ -95,7 +116,7 @@ func (c *Client) resendRound(now monotime.Time, tip *chain.Entry, budget *flow.B
 		return false
 	}
 	r.carrier, r.byteCount, r.lastSequence, r.resumeAfter = carrier, maxByteCount, last.Sequence, 0
-	r.copiedAt = now
+	r.copiedAt, r.completedAt = now, 0
 	if last != tip {
 		r.resumeAfter = last.Sequence
 	}

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/breaker"
+	"github.com/zamora-pay/zanzibar/internal/base/flow"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -15,6 +17,9 @@ import (
 
 // stallTimeout is the wait for a majority of acks before a gateway is replaced. It scales with the interval.
 const stallTimeout = 100 * time.Millisecond
+
+// distantRoundTrip is the round trip of the reads and of unqueued appends from which the log counts as distant.
+const distantRoundTrip = 40 * time.Millisecond
 
 // writer tracks the progress of the appends. After an outage it resumes from the start of the open
 // block, so the recovery time does not depend on the length of the outage.
@@ -31,6 +36,10 @@ type writer struct {
 	// quorumSequence is the last result of getQuorumSequence, which it has been since advancedAt.
 	quorumSequence uint64
 	advancedAt     monotime.Time
+	// idleAt is the last time at which all entries were acknowledged.
+	idleAt monotime.Time
+	// window holds the unacknowledged entries of the epoch. It only advises the owner.
+	window flow.Window
 
 	// announcedSeal is wire.Heartbeat.Sealed of the last heartbeat that was sent.
 	announcedSeal chain.Position
@@ -51,12 +60,16 @@ func (c *Client) Append(now monotime.Time, message *wire.Append) {
 	byteCount := len(message.Entry.Encoded)
 	c.hedge.budget.Deposit(now, byteCount)
 	c.resends.budget.Deposit(now, byteCount)
+	if message.Entry.Kind == chain.KindOpen || c.isLogDown(now) {
+		c.writer.window.Clear()
+	}
+	c.writer.window.RecordSent(now, message.Entry.Sequence, byteCount)
 	carrier := c.selectCarrier(now, byteCount)
 	if carrier == nil {
 		return
 	}
 	c.sendAppend(carrier, message)
-	if spare := c.findOtherActive(carrier); spare != nil && c.isHedging(now) && c.hedge.budget.IsAvailable(now) {
+	if spare := c.findOtherActive(carrier); spare != nil && c.isHedging(now) && c.mayCopy(now, &c.hedge.budget) {
 		c.hedge.budget.Withdraw(now, byteCount)
 		c.sendAppend(spare, message)
 	}
@@ -143,13 +156,15 @@ func (c *Client) getMajoritySequence(tip *chain.Entry, getPosition func(broker i
 	return sequences[len(sequences)-c.Genesis.BrokerQuorum()]
 }
 
-// GetPacingSequence returns the sequence number up to which the log has taken the entries of tip, or that of tip if
-// the log is down. A log that is merely late still counts, because more large entries would keep it late.
-func (c *Client) GetPacingSequence(now monotime.Time, tip *chain.Entry) uint64 {
-	if c.isLogDown(now) {
-		return tip.Sequence
+// GetRoom returns the bytes that the log can take without delaying the entries after them. A log that is distant, or
+// whose acks stand still, has room for any, because a wait would relieve nothing.
+func (c *Client) GetRoom(now monotime.Time) int {
+	w := &c.writer
+	isDistant := min(c.GetLeastRoundTrip(), w.window.GetRoundTrip()) >= distantRoundTrip
+	if isDistant || w.awaited != 0 && now-max(w.advancedAt, w.idleAt) > c.progressBound {
+		return math.MaxInt
 	}
-	return max(c.getQuorumSequence(tip), tip.Sequence-uint64(tip.Offset)-1)
+	return w.window.GetLowPriorityRoom(now)
 }
 
 // IsLate reports whether the log answers, but too slowly for preconfirmations.
@@ -173,10 +188,11 @@ func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 	}
 	if acked != w.quorumSequence {
 		w.quorumSequence, w.advancedAt = acked, now
+		w.window.RecordDelivered(now, acked)
 	}
 	if tip == nil || acked == tip.Sequence {
 		w.awaited, c.resends.resumeAfter, c.resends.isDue = 0, 0, false
-		w.sent = w.sent[:0]
+		w.sent, w.idleAt = w.sent[:0], now
 		w.breaker.Observe(now, now)
 		return
 	}

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -66,11 +67,16 @@ func TestBlockThatAMajorityRefusedIsNotAppendedFurther(t *testing.T) {
 	require.NotEmpty(t, l.takeAppends(), "the next block")
 }
 
-func TestLateLogPacesTheLeaderForOneIntervalAtMost(t *testing.T) {
+func TestLateLogPacesTheLeaderOnlyWhileItsAcksAdvance(t *testing.T) {
 	l := newTestLog()
-	tip := l.appendBatch(1)
-	l.advance(l.Genesis.Interval())
-	require.Equal(t, tip.Sequence-1, l.GetPacingSequence(l.now, tip))
+	first := l.appendPaddedBatch()
+	for range 3 {
+		l.appendPaddedBatch()
+	}
+	l.advance(progressBound / 2)
+	l.acknowledge(0, first, 0, 1, 2)
+	l.advance(progressBound)
+	require.Negative(t, l.GetRoom(l.now))
 	l.advance(time.Millisecond)
-	require.Equal(t, tip.Sequence, l.GetPacingSequence(l.now, tip))
+	require.Equal(t, math.MaxInt, l.GetRoom(l.now))
 }

@@ -138,9 +138,9 @@ func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Ve
 
 // ObserveDelay updates the producer's fitness to lead. delay is the age of the owner's oldest unfinished work.
 // The owner calls it before Step.
-func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
+func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration, isLinkFull bool) {
 	m.Ranker.Observe(now, &ranking.Sample{
-		Delay: delay, Role: m.Role(), IsVoter: m.IsVoter(), Promised: m.acceptor.Promised(),
+		Delay: delay, Role: m.Role(), IsVoter: m.IsVoter(), IsLinkFull: isLinkFull, Promised: m.acceptor.Promised(),
 		PaymentCount: uint64(max(m.tree.Final().Count, m.head.Tip().Count)),
 		Committed:    m.finality.Committed(), Stored: m.acceptor.Durable().Accepted,
 	})

@@ -91,7 +91,7 @@ func takeBatches(s *Sequencer, isLast bool) {
 				return
 			}
 		}
-		s.TakeBatch(0)
+		s.TakeBatch()
 	}
 }
 
@@ -142,7 +142,7 @@ func BenchmarkLeader(b *testing.B) {
 						s.Add(&requests[index])
 					}
 					requests = requests[arrivedCount:]
-					sequencedCount += s.ExecuteBatch(now)
+					sequencedCount += s.ExecuteBatch(now, UnlimitedRoom)
 					s.TakeParkingReport()
 					executionDuration += time.Since(startedAt)
 					takeBatches(s, len(requests) == 0)

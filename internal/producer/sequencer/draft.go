@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -148,7 +147,7 @@ func (s *Sequencer) IsBuilding() bool {
 }
 
 // TakeBatch appends the first draft, which must exist, to the chain. It returns its entry and its requests.
-func (s *Sequencer) TakeBatch(now monotime.Time) (*chain.Entry, []*Request) {
+func (s *Sequencer) TakeBatch() (*chain.Entry, []*Request) {
 	first := s.drafts[0]
 	first.build()
 	batch := first.built.Load().Sign(s.signer)
@@ -158,9 +157,6 @@ func (s *Sequencer) TakeBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	s.block.setAccumulated(batch)
 	s.block.accumulator = first.accumulator
 	s.block.draftBytes -= first.byteCount
-	if first.hasLarge {
-		s.largeSequence, s.largeCutAt = batch.Sequence, now
-	}
 	for _, refused := range first.refused {
 		refused.Refusal.At = batch.Position()
 		s.refused = append(s.refused, refused)

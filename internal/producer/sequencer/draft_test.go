@@ -14,7 +14,7 @@ func (l *leader) executeTransfers(nonces ...uint64) int {
 	for _, nonce := range nonces {
 		l.submitTransfer(0, nonce, 0)
 	}
-	return l.ExecuteBatch(l.now)
+	return l.ExecuteBatch(l.now, UnlimitedRoom)
 }
 
 func TestOverlappedBatchesEqualSerialOnes(t *testing.T) {
@@ -22,7 +22,7 @@ func TestOverlappedBatchesEqualSerialOnes(t *testing.T) {
 	var expected []*chain.Entry
 	for _, nonces := range [][]uint64{{0, 1}, {2}} {
 		serial.executeTransfers(nonces...)
-		batch, _ := serial.TakeBatch(serial.now)
+		batch, _ := serial.TakeBatch()
 		expected = append(expected, batch)
 	}
 
@@ -34,7 +34,7 @@ func TestOverlappedBatchesEqualSerialOnes(t *testing.T) {
 	require.Equal(t, 1, overlapped.executeTransfers(2))
 	require.False(t, overlapped.CanExecute())
 	for _, expectedBatch := range expected {
-		batch, _ := overlapped.TakeBatch(overlapped.now)
+		batch, _ := overlapped.TakeBatch()
 		require.Equal(t, expectedBatch.Encoded, batch.Encoded)
 	}
 	require.Equal(t, serial.Seal(chain.Position{}).Encoded, overlapped.Seal(chain.Position{}).Encoded)
@@ -45,7 +45,7 @@ func TestRefusalWaitsForTheDraftThatCausedIt(t *testing.T) {
 	l.executeTransfers(0)
 	require.Zero(t, l.executeTransfers(0))
 	require.Empty(t, l.TakeRefused(l.now))
-	batch, _ := l.TakeBatch(l.now)
+	batch, _ := l.TakeBatch()
 	refused := l.TakeRefused(l.now)
 	require.Len(t, refused, 1)
 	require.Equal(t, wire.RefusalNonceTooLow, refused[0].Refusal.Code)
@@ -55,7 +55,7 @@ func TestRefusalWaitsForTheDraftThatCausedIt(t *testing.T) {
 func TestDroppedDraftsLeaveNoTrace(t *testing.T) {
 	expected, l := newLeader(), newLeader()
 	expected.executeTransfers(0, 1, 2)
-	expectedBatch, _ := expected.TakeBatch(expected.now)
+	expectedBatch, _ := expected.TakeBatch()
 
 	l.executeTransfers(0, 1, 0)
 	go l.TakeBuildTask(0)()

@@ -4,6 +4,7 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,6 @@ const (
 	maxFundsWait = 25 * time.Millisecond
 	// maxQueueTime bounds the wait for a leader or for room in a block.
 	maxQueueTime = 2500 * time.Millisecond
-	// MaxLogHold bounds the wait of large payments for the log, which so cannot slow them below maxLargeBurstBytes in that time, or 6 MiB/s.
-	MaxLogHold = 40 * time.Millisecond
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
 	// MaxBatchRequestCount bounds the work of one batch, which a seal may have to wait for. Each request may have its own origin.
@@ -67,12 +66,8 @@ type Sequencer struct {
 	// getUnixTime returns the timestamp for a block that starts now.
 	getUnixTime func() uint64
 
-	inbox inbox
-	// largeSequence is the newest batch with a large payment, or 0. It was cut at largeCutAt. isLargeHeld is set until it is replicated.
-	largeSequence uint64
-	largeCutAt    monotime.Time
-	isLargeHeld   bool
-	parking       parking
+	inbox   inbox
+	parking parking
 	// resumedForwardAt is the virtual time of the token bucket for forwarding requests that were parked.
 	resumedForwardAt monotime.Time
 	// rejections holds requests whose RejectIf matched, and voids the void notices, until CutNotices.
@@ -220,17 +215,23 @@ func (s *Sequencer) HasLargeRequests() bool {
 	return s.inbox.large.peek() != nil || s.inbox.resumedLarge.peek() != nil
 }
 
-// ObserveReplication tells the leader's sequencer up to which sequence numbers a peer and the log have its
-// entries. Large payments then wait while an earlier batch of them is in flight, so that a slow
-// cluster gets them no faster than it can take them.
-func (s *Sequencer) ObserveReplication(now monotime.Time, peerSequence, logSequence uint64) {
-	isInFlight := peerSequence < s.largeSequence || logSequence < s.largeSequence && now-s.largeCutAt < MaxLogHold
-	s.isLargeHeld = isInFlight && s.largeSequence <= s.chain.Head().Sequence
+// Room is what the links have room for. A batch takes no further small payment once those have SmallBytes, and no further
+// large one once those have LargeBytes.
+type Room struct{ SmallBytes, LargeBytes int }
+
+// UnlimitedRoom leaves only the limits of a batch and of its block.
+var UnlimitedRoom = Room{SmallBytes: math.MaxInt, LargeBytes: math.MaxInt}
+
+func (r *Room) getBytes(request *Request) *int {
+	if request.isLarge() {
+		return &r.LargeBytes
+	}
+	return &r.SmallBytes
 }
 
 // ExecuteBatch executes queued requests into a draft, and returns the number of its payments. The batch is cut by
 // encoded bytes, so it is never larger than the brokers' record limit.
-func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
+func (s *Sequencer) ExecuteBatch(now monotime.Time, room Room) (paymentCount int) {
 	if !s.CanExecute() {
 		return 0
 	}
@@ -247,7 +248,7 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 	// batchBytes always includes the hash prefix of the next payment.
 	batchBytes += chain.HashPrefixBytes
 	fits := func(request *Request) bool {
-		if request.isLarge() && s.isLargeHeld {
+		if *room.getBytes(request) <= 0 {
 			return false
 		}
 		recordBytes := s.chain.Ledger().BoundRecordBytes(request.Payment)
@@ -287,6 +288,7 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
 			recordBytes := chain.GetBatchRecordBytes(request.Payment)
 			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
 			batchBytes += chain.HashPrefixBytes
+			*room.getBytes(request) -= recordBytes
 			if len(s.payments) == 0 || s.payments[len(s.payments)-1].Origin != request.Payment.Origin {
 				batchBytes += chain.RunBytes
 			}

@@ -45,10 +45,10 @@ func (l *leader) submitTransfer(sender, nonce uint64, memoBytes int) common.Hash
 
 // CutBatch executes and builds the next batch.
 func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
-	if s.ExecuteBatch(now) == 0 {
+	if s.ExecuteBatch(now, UnlimitedRoom) == 0 {
 		return nil, nil
 	}
-	return s.TakeBatch(now)
+	return s.TakeBatch()
 }
 
 // cutHashes returns the payments of the next batch.

@@ -23,8 +23,6 @@ type egress struct {
 	// connections holds those with queued messages, in the order of their turns.
 	connections []*connection
 	isSending   bool
-	// sentBytes counts what has left through a limited link.
-	sentBytes int
 }
 
 type connection struct {
@@ -96,7 +94,6 @@ func (n *node) sendSegment() {
 		departed := current.queue[:messageCount]
 		current.queue = current.queue[messageCount:]
 		current.queuedBytes -= byteCount
-		e.sentBytes += byteCount
 		e.connections = e.connections[1:]
 		if len(current.queue) > 0 {
 			e.connections = append(e.connections, current)

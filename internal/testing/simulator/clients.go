@@ -174,7 +174,7 @@ func (c *cluster) generateLoad() {
 	if c.hasPaymentTypes && !c.hasOnlyPlainLoad && c.drawPercent(paymentTypesPercent) {
 		c.submitPaymentType(sender)
 	} else if !c.drawPercent(c.irregularPercent) || len(c.clients.payments) == 0 {
-		c.submitAnywhere(c.newTransfer(sender, 0))
+		c.submitAnywhere(c.newTransfer(sender, c.memoBytes))
 	} else {
 		c.submitIrregular(sender)
 	}

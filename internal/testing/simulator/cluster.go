@@ -49,12 +49,16 @@ type settings struct {
 	// linkDelay and fsyncDuration are the least values. Each message and write takes up to twice as long.
 	linkDelay, fsyncDuration time.Duration
 	maxClockSkewPPM          int64
+	// linkBytesPerSecond is the rate of each node's outgoing link, or 0 for no limit.
+	linkBytesPerSecond int
 	// loadDuration is how long before each start of a producer its process began.
 	loadDuration time.Duration
 	// paymentPeriod is the mean time between payments. irregularPercent of them are not plain transfers.
 	paymentPeriod    time.Duration
 	irregularPercent int
 	walletCount      int
+	// memoBytes is the size of the memo of each plain transfer of the load.
+	memoBytes int
 	// hasPaymentTypes makes the first wallet the authority. Unless hasOnlyPlainLoad is set, the load has all types.
 	hasPaymentTypes, hasOnlyPlainLoad bool
 	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
@@ -151,6 +155,7 @@ func (c *cluster) addNodes(role wire.Role, count int) (added nodeSet) {
 			n.logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: dropTimeAndLevel}))
 		}
 		n.disk.isInitialized = true
+		n.egress.bytesPerSecond = c.linkBytesPerSecond
 		c.nodes, added = append(c.nodes, n), added|n.toSet()
 	}
 	return added

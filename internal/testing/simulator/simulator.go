@@ -32,6 +32,7 @@ const (
 	CheckFreshness       Check = "I7 freshness (promise 5)"
 	CheckRecovery        Check = "I8 recovery"
 	CheckBounds          Check = "I9 bounds"
+	CheckGoodput         Check = "I10 goodput"
 	CheckAnswer          Check = "wrong answer"
 	CheckRepeat          Check = "wrong repeat mark"
 	CheckStatus          Check = "wrong status"
@@ -87,6 +88,9 @@ type Result struct {
 // Run runs the random faults and workload of fullSeed.
 func Run(fullSeed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(fullSeed, 0x5eed))
+	if fullSeed >= FirstCongestionSeed {
+		return runCongestion(random, tracer).buildResult(fullSeed)
+	}
 	seed, hasPaymentTypes := fullSeed%FirstPaymentTypesSeed, fullSeed%FirstLightGatewaySeed >= FirstPaymentTypesSeed
 	hasLightGateways := fullSeed%FirstDistanceSeed >= FirstLightGatewaySeed
 	producerCount := GetProducerCount(seed)

@@ -62,6 +62,8 @@ type Sample struct {
 	Delay   time.Duration
 	Role    election.Role
 	IsVoter bool
+	// IsLinkFull is set if the entries of a leader are queued on its link, which is a heavy load at any payment rate.
+	IsLinkFull bool
 	// PaymentCount is that of the last final block or of the open block, whichever is greater.
 	PaymentCount uint64
 	Promised     uint64
@@ -73,7 +75,8 @@ type Sample struct {
 func (r *Ranker) Observe(now monotime.Time, sample *Sample) {
 	observation := fitness.Observation{Delay: r.measureDelay(now, sample)}
 	observation.IsLeading = sample.Role != election.RoleFollower
-	observation.IsLoadHeavy = float64(sample.PaymentCount) >= heavyPaymentRate*r.timeouts.Interval.Seconds()
+	observation.IsLoadHeavy = sample.IsLinkFull ||
+		float64(sample.PaymentCount) >= heavyPaymentRate*r.timeouts.Interval.Seconds()
 	// An overloaded peer may well be silent for a while.
 	observation.IsPeerOverloaded = r.peers.HasAny(func(p *tracker.Peer) bool {
 		return p.Status != nil && p.Status.IsOverloaded && now-p.Link.GetLastArrival() < r.timeouts.BackoffReset

@@ -1,0 +1,82 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// newLimitedScenario returns a cluster on links of 100 Mbit/s, of which its load takes loadPercent at the leader.
+func newLimitedScenario(t *testing.T, loadPercent int) scenario {
+	return newScenario(t, 1, func(parameters *settings) {
+		*parameters = newCongestionSettings(defaultProducerCount, 100, loadPercent, 3900)
+	})
+}
+
+func TestGoodputReturnsOnLimitedLinks(t *testing.T) {
+	t.Parallel()
+	for _, trigger := range congestionTriggers {
+		t.Run(trigger.name, func(t *testing.T) {
+			t.Parallel()
+			s := newLimitedScenario(t, 50)
+			s.runTrigger(trigger)
+			s.requireNoViolation()
+		})
+	}
+}
+
+func TestLargeBurstOnLimitedLinksDelaysNoSmallPayment(t *testing.T) {
+	t.Parallel()
+	s := newLimitedScenario(t, 15)
+	since, soloOpenCount := s.now, s.history.soloOpenCount
+	var burst []*payment
+	for range 64 {
+		burst = append(burst, s.submitLargeBurst(s.drawNode(s.gateways), 1)...)
+	}
+	// A small payment of the same sender would wait for its nonce.
+	s.clients.wallets = slices.DeleteFunc(s.clients.wallets, func(w *wallet) bool {
+		return slices.ContainsFunc(burst, func(p *payment) bool { return p.sender == w })
+	})
+	s.advance(6 * time.Second)
+	require.Equal(t, soloOpenCount, s.history.soloOpenCount, "solo epochs")
+	latencies := s.listLatencies(s.gateways, since, since+4*time.Second, chainview.StatusPreconfirmed, chainview.StatusFinal)
+	require.Less(t, latencies[len(latencies)*99/100], 500*millisecond, "p99 of the small payments")
+	for _, p := range burst {
+		require.True(t, p.isFinal(), "large payment %s", p)
+	}
+	s.end()
+}
+
+func TestSoloChainMergesAtTheRateOfItsLink(t *testing.T) {
+	t.Parallel()
+	const outage = 10 * time.Second
+	s := newLimitedScenario(t, 30)
+	survivor := s.findLeader()
+	s.runFault(outage, s.applyToEach(s.producers&^survivor.toSet(), (*node).stop))
+	s.requireNoViolation()
+	head, byteCount := survivor.getSealedHead(), 0
+	for _, entry := range survivor.disk.entries {
+		if entry.Solo {
+			byteCount += len(entry.Encoded)
+		}
+	}
+	require.Greater(t, byteCount, 4<<20, "bytes of the solo chain")
+	// Both peers need a copy.
+	copyDuration := 2 * time.Duration(byteCount) * time.Second / time.Duration(s.linkBytesPerSecond)
+	s.waitUntil("the solo chain is final", 2*copyDuration+2*time.Second, func() bool {
+		return s.history.getFinalHeight() >= head.Block
+	})
+	require.Equal(t, head.Hash, s.history.blocks[head.Block].SealEntry().Hash)
+	s.end()
+}
+
+func TestCongestionSeeds(t *testing.T) {
+	if isRaceEnabled || testing.Short() {
+		t.Skip("a seed takes about 10 s")
+	}
+	runSeedsUntilViolation(t, FirstCongestionSeed, 24)
+}

@@ -54,6 +54,11 @@ func (c *Call) IsProvisional() bool { return c.exchange.session.path == pathProv
 // IsOnWebSocket reports whether the call arrived on a WebSocket.
 func (c *Call) IsOnWebSocket() bool { return c.exchange.session.conn != nil }
 
+// IsClientOnWebSocket is IsOnWebSocket for the client's own connection, which may end at a light gateway.
+func (c *Call) IsClientOnWebSocket() bool {
+	return c.IsOnWebSocket() || c.exchange.session.proxy.isClientOnWebSocket
+}
+
 // GetWebSocket returns the connection of the call, or nil over HTTP.
 func (c *Call) GetWebSocket() *Conn { return c.exchange.session.conn }
 

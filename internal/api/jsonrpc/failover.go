@@ -45,6 +45,8 @@ type proxyState struct {
 	isRetrying bool
 	// isLightGateway is set if the proxy knows whether another node has got the request.
 	isLightGateway bool
+	// isClientOnWebSocket is set if that gateway's client is.
+	isClientOnWebSocket bool
 	// requiredLevel is the level below which a refusal gets status 503.
 	requiredLevel ServiceLevel
 	// delay is the time since the proxy received the request.

@@ -163,6 +163,9 @@ func (f *forwarder) forwardCall(call *Call, class linkClass, isInterrupted *bool
 		ConnectionID: session.connectionID, Client: session.client.As16(), Path: session.path,
 		TokenBytes: uint32(len(token)), BodyBytes: uint32(len(content) - len(token)),
 	}
+	if call.IsOnWebSocket() {
+		request.ConnectionID |= webSocketConnectionBit
+	}
 	var answer *forwardedAnswer
 	for _, next := range f.listCandidates(session.connectionID, class) {
 		// A payment that was answered may be taken, and a later refusal would hide that.

@@ -9,8 +9,6 @@ import (
 	"net"
 	"net/netip"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 )
 
@@ -20,9 +18,11 @@ const (
 	minForwardedCallBytes = 1 << 10
 	// The ConnectionID of a forwarded call is the link's number above forwardedConnectionBits of the light gateway's own.
 	forwardedConnectionBits = 40
+	// webSocketConnectionBit is set in the light gateway's ConnectionID for a WebSocket. Earlier releases drop it.
+	webSocketConnectionBit = 1 << 63
 )
 
-var errLinkFull = Errorf(CodeUnavailable, "the calls of one light gateway exceed %d MiB", maxLinkBytes>>20)
+var errLinkFull = Errorf(CodeUnavailable, "the calls of one light gateway exceed %d MiB, or a share of that", maxLinkBytes>>20)
 
 // ServeLightGateways is Serve for the connections of light gateways, which config authenticates. One with
 // callProtocol carries calls, and any other is a client's WebSocket. Either may name its client. All other rules
@@ -68,7 +68,7 @@ func (s *Server) serveForwardedCalls(conn net.Conn, linkNumber uint64) {
 	callContext, cancelCalls := context.WithCancel(s.callContext)
 	defer cancelCalls()
 	reader := bufio.NewReaderSize(deadlineConn{conn, s.getTimeout()}, linkBufferBytes)
-	budget := semaphore.NewWeighted(maxLinkBytes)
+	var budget linkBudget
 	for {
 		var request forwardedRequest
 		err := binary.Read(reader, binary.BigEndian, &request)
@@ -82,14 +82,16 @@ func (s *Server) serveForwardedCalls(conn net.Conn, linkNumber uint64) {
 			return
 		case request.ID == pingID:
 			writer.send(s.newForwardedResponse(pingID, &Call{}))
-		case !budget.TryAcquire(minForwardedCallBytes + byteCount):
+		case !budget.tryAcquire(request.Client, byteCount):
 			refused := &Call{body: errLinkFull.encode(), hasFailed: true, needsFailover: true}
 			writer.send(s.newForwardedResponse(request.ID, refused))
 		default:
+			isOnWebSocket := request.ConnectionID&webSocketConnectionBit != 0
 			request.ConnectionID = linkNumber<<forwardedConnectionBits | request.ConnectionID%(1<<forwardedConnectionBits)
 			s.workers.startTask(func() {
-				defer budget.Release(minForwardedCallBytes + byteCount)
+				defer budget.release(request.Client, byteCount)
 				session := s.newForwardedSession(callContext, &request)
+				session.proxy.isClientOnWebSocket = isOnWebSocket
 				defer session.containPanic(closeLink)
 				session.verifyToken(content[:request.TokenBytes], session.acquireTokenSlot)
 				writer.send(session.answerForwarded(request.ID, content[request.TokenBytes:]))

@@ -65,6 +65,9 @@ func registerReplicaMethods(server *Server, name string) {
 		}
 		return fmt.Appendf(nil, "%q", name), nil
 	})
+	server.HandleStaged("isOnWebSocket", access.RulePublic, func(call *Call) ([]byte, error) {
+		return fmt.Append(nil, call.IsClientOnWebSocket()), nil
+	})
 	server.HandleStaged("balance", access.RuleAddress, func(call *Call) ([]byte, error) {
 		var address gjson.Result
 		_ = call.ParseParams(1, &address)
@@ -262,4 +265,26 @@ func TestReplicaLearnsWhenToWithholdPreconfirmations(t *testing.T) {
 		mustWithhold.Store(expected)
 		require.Eventually(t, func() bool { return conn.WithholdsPreconfirmations() == expected }, time.Minute, time.Millisecond)
 	}
+}
+
+func TestReplicaKnowsTheTransportOfTheClient(t *testing.T) {
+	light := startLightServer(t, Options{}, 1, startTestReplica(t, "first", Options{}))
+	request := buildRequest("1", "isOnWebSocket", "")
+	require.Equal(t, "true", light.dial(t).call(request).Get("result").Raw)
+	require.Equal(t, "false", gjson.Get(light.post(t, "/", request), "result").Raw)
+}
+
+func TestLargeCallsAndOneClientLeaveRoomOnALink(t *testing.T) {
+	var budget linkBudget
+	flooding, other := [16]byte{1}, [16]byte{2}
+	for budget.tryAcquire(flooding, maxForwardedBytes) {
+		continue
+	}
+	require.True(t, budget.tryAcquire(flooding, largeMessageBytes), "all users of a load balancer may be one client")
+	for budget.tryAcquire(flooding, 0) {
+		continue
+	}
+	require.True(t, budget.tryAcquire(other, largeMessageBytes))
+	budget.release(flooding, maxForwardedBytes)
+	require.True(t, budget.tryAcquire(other, maxForwardedBytes))
 }

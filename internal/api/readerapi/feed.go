@@ -309,7 +309,7 @@ func (f *feed) checkOverflowLocked(member *subscriber) bool {
 	case member.isWithholding():
 		member.isOverflowed = true
 		f.mu.overflowed = append(f.mu.overflowed, member)
-	case member.hasFullQueue() || f.isBurstLocked(member):
+	case member.hasFullQueue() || f.isBurstLocked(member) || member.isCrowded():
 		member.isOverflowed, member.isBusy = true, true
 		f.mu.overflowed = append(f.mu.overflowed, member)
 	}

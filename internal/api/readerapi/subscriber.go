@@ -86,3 +86,8 @@ func (s *subscriber) queuePayload(payload []byte, isShared bool) error {
 	}
 	return s.subscription.Queue(payload)
 }
+
+// isCrowded reports whether the subscriber's own events must wait in a catch-up, because the node has too many unsent.
+func (s *subscriber) isCrowded() bool {
+	return s.feed.stream.format == formatPayments && s.subscription.Conn().IsCrowded()
+}

@@ -1,6 +1,7 @@
 package readerapi
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,22 @@ func TestCopiesOfAnEventCountAgainstTheResponseBudget(t *testing.T) {
 	small.expect("payment 1/0 final")
 	large := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(2), "fromBlock": 1})
 	require.Contains(t, large.readCloseReason(), "max_buffered_response_bytes")
+}
+
+func TestLiveReaderContinuesAsACatchUpBeforeTheResponseBudgetEnds(t *testing.T) {
+	t.Parallel()
+	const paymentCount = 4000
+	limits := jsonrpc.DefaultLimits()
+	limits.MaxBufferedResponseBytes = 8 << 20
+	readerLimits := DefaultLimits()
+	readerLimits.LiveQueueBytes = limits.MaxBufferedResponseBytes
+	branch := network.NewBranch()
+	gateway := startGatewayWithOptions(t, branch, readerLimits, jsonrpc.Options{Limits: limits})
+	reader := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(1)})
+	reader.expectHeartbeats(2)
+	branch.AddTransfers(slices.Repeat([]chainfixture.Transfer{{Receiver: 1, Memo: make([]byte, 2000)}}, paymentCount)...)
+	gateway.publishAll(branch)
+	for index := range paymentCount {
+		require.EqualValues(t, index, reader.readEvent().TransactionIndex)
+	}
 }

@@ -57,7 +57,7 @@ func (a *api) mayScanOversizedBlock(call *jsonrpc.Call) bool {
 		return false
 	}
 	maxBytes := uint64(maxHTTPResponseBytes)
-	if call.IsOnWebSocket() {
+	if call.IsClientOnWebSocket() {
 		maxBytes = maxWebSocketMessageBytes
 	}
 	view := a.getHeldView()

@@ -11,7 +11,6 @@ export const rpcUrl = getVariable("RPC_URL");
 export const wsUrl = getVariable("WS_URL");
 export const privateKey = getVariable("PRIVATE_KEY") as `0x${string}`;
 export const isLogDown = getVariable("IS_LOG_DOWN") === "true";
-export const pollingIntervalMilliseconds = 100;
 
 /** Calls pay at least once and until standard input ends, and prints a line after each payment. */
 export async function payUntilInputEnds(pay: () => Promise<string>): Promise<void> {

@@ -1,10 +1,9 @@
 import assert from "node:assert/strict";
 import { JsonRpcProvider, Wallet, WebSocketProvider, ZeroHash, hexlify, toUtf8Bytes } from "ethers";
-import { BlockRecorder, payUntilInputEnds, pollingIntervalMilliseconds, privateKey, rpcUrl, wsUrl } from "./environment.js";
+import { BlockRecorder, payUntilInputEnds, privateKey, rpcUrl, wsUrl } from "./environment.js";
 
 // By default ethers caches a nonce for 250 ms, which is longer than a payment takes here.
 const provider = new JsonRpcProvider(rpcUrl, undefined, { cacheTimeout: -1 });
-provider.pollingInterval = pollingIntervalMilliseconds;
 const wallet = new Wallet(privateKey, provider);
 const to = Wallet.createRandom().address;
 

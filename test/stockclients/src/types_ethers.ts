@@ -1,11 +1,10 @@
 // Stock ethers signs no envelope. It calls each reserved address with type 2, and reads blocks that hold envelopes.
 import assert from "node:assert/strict";
 import { Contract, encodeBytes32String, type EventLog, JsonRpcProvider, Wallet, ZeroAddress } from "ethers";
-import { pollingIntervalMilliseconds, rpcUrl } from "./environment.js";
+import { rpcUrl } from "./environment.js";
 import { authorityAddress, authorityKey, getUnixTime, holdsAddress, runCases, signatures, takeKey } from "./functions.js";
 
 const provider = new JsonRpcProvider(rpcUrl, undefined, { cacheTimeout: -1 });
-provider.pollingInterval = pollingIntervalMilliseconds;
 const abi = [
   ...signatures,
   "function decimals() view returns (uint8)",

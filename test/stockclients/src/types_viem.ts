@@ -8,10 +8,10 @@ import {
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { Account, Actions, Transaction } from "viem/tempo";
 import { tempoLocalnet } from "viem/tempo/chains";
-import { pollingIntervalMilliseconds, rpcUrl, wsUrl } from "./environment.js";
+import { rpcUrl, wsUrl } from "./environment.js";
 import { authorityAddress, authorityKey, getUnixTime, holdsAddress, runCases, signatures, takeKey } from "./functions.js";
 
-const plain = createPublicClient({ transport: http(rpcUrl), pollingInterval: pollingIntervalMilliseconds });
+const plain = createPublicClient({ transport: http(rpcUrl) });
 const { formatters, serializers, prepareTransactionRequest } = tempoLocalnet;
 const chain = defineChain({
   id: await plain.getChainId(), name: "Zanzibar", nativeCurrency: { name: "Unit", symbol: "UNIT", decimals: 18 },
@@ -21,7 +21,7 @@ const abi = [...erc20Abi, ...parseAbi(signatures)] as const;
 const blockTag = "pending";
 
 const connect = <Signer extends Account.Account | ReturnType<typeof privateKeyToAccount>>(account: Signer) =>
-  createWalletClient({ account, chain, transport: http(), pollingInterval: pollingIntervalMilliseconds }).extend(publicActions);
+  createWalletClient({ account, chain, transport: http() }).extend(publicActions);
 const takeWallet = () => connect(privateKeyToAccount(takeKey()));
 const createAddress = () => privateKeyToAddress(generatePrivateKey());
 const getBalance = (address: Address) => plain.getBalance({ address, blockTag });
@@ -172,7 +172,7 @@ await runCases({
     await assert.rejects(payee.writeContractSync({ ...holds, functionName: "capture", args: [payerAddress, captured, 1n] }), /invalid hold/);
     while ((await plain.readContract({ ...holds, functionName: "getHold", args: [payerAddress, expired] }))[2] !== 0n
       || (await plain.readContract({ address: asset, abi, functionName: "balanceOf", args: [payerAddress] }).catch(() => 0n)) !== 940n) {
-      await sleep(pollingIntervalMilliseconds);
+      await sleep(100);
     }
     const [event] = await plain.getContractEvents({ ...holds, eventName: "HoldExpired", args: { payer: payerAddress }, fromBlock: 0n });
     assert.deepEqual([event.args.id, await getAssetBalance(asset, payeeAddress)], [expired, 60n]);

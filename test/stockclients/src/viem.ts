@@ -22,7 +22,6 @@ import {
   BlockRecorder,
   isLogDown,
   payUntilInputEnds,
-  pollingIntervalMilliseconds,
   privateKey,
   rpcUrl,
   wsUrl,
@@ -37,7 +36,7 @@ const chain = defineChain({
 const account = privateKeyToAccount(privateKey);
 // Without retries, one refusal fails the test.
 const transport = http(rpcUrl, { retryCount: 0 });
-const client = createWalletClient({ account, chain, transport, pollingInterval: pollingIntervalMilliseconds }).extend(publicActions);
+const client = createWalletClient({ account, chain, transport }).extend(publicActions);
 const to = privateKeyToAddress(generatePrivateKey());
 
 const blocks = new BlockRecorder();

@@ -52,6 +52,12 @@ func TestHiddenIntentIDHasTheLocalStatusOfAnAbsentHash(t *testing.T) {
 	requireHidden()
 	require.Equal(t, chainview.StatusRejected, g.GetLocalStatus(g.now, intentID).Record.Status)
 	require.Equal(t, g.GetLocalStatus(g.now, hash), g.GetLocalStatus(g.now, intentID))
+
+	// This node has never held the payment.
+	g = newOrderTest()
+	g.finalizeFork(fork)
+	requireHidden()
+	require.Equal(t, chainview.StatusRejected, g.GetLocalStatus(g.now, intentID).Record.Status)
 }
 
 // finalizeFork seals fork, which continues an entry before g.committed, and reports it as committed.

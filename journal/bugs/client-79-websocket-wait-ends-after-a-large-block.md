@@ -9,3 +9,5 @@
 **Fix.** The limit depends on the transport. Both clients now wait, and succeed. Over HTTP at `/`, ethers still gets -32002 in that case, because nothing in its poll tells it from viem.
 
 **Test.** `TestPendingReceiptAfterALargeBlock`.
+
+**Through a light gateway** df36867a still applied HTTP's limit, because the replica did not know the client's transport. A forwarded call now has it in a bit of its connection ID that earlier replicas drop. `TestReplicaKnowsTheTransportOfTheClient` covers that.

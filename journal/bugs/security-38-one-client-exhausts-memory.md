@@ -16,7 +16,7 @@ The figures are from one run of each reproduction, on three cores.
 
 **Design.** A notification is charged unless its handler calls a method that says it is shared, as headers and `sequence` events are. Past the budget it closes its connection. Each connection always gets 64 KiB, so a reader that keeps up, or a plain receipt, is never lost to the backlog of others. The reader API's copies of an envelope's event, live and in a catch-up, now count too, and no copy is made for a reader that is about to leave the feed.
 
-A live `payments` reader with a backlog continues as a catch-up once half of the budget is in use, so that a burst closes no connection (`TestLiveReaderContinuesAsACatchUpBeforeTheResponseBudgetEnds`). On the link of a light gateway, large requests now get half of the replica's budget, and one client 7/8 (`TestLargeCallsAndOneClientLeaveRoomOnALink`).
+A live `payments` reader with a backlog continues as a catch-up once a quarter of the budget is in use, so that a burst closes no connection (`TestLiveReaderContinuesAsACatchUpBeforeTheResponseBudgetEnds`). On the link of a light gateway, large requests now get half of the replica's budget, and one client 7/8 (`TestLargeCallsAndOneClientLeaveRoomOnALink`).
 
 **Rejected.** Charging shared payloads for each reader would count one block of a thousand `sequence` readers as gigabytes. Counting a large filter as many subscriptions would have changed that limit and its metric.
 

@@ -197,11 +197,11 @@ func (c *Conn) HoldBytes(byteCount int) error {
 	return ErrClosed
 }
 
-// IsCrowded reports whether the connection has a backlog while half of the response budget is in use. A handler that
-// can pause then does, before a notification closes the connection.
+// IsCrowded reports whether the connection has a backlog while a quarter of the response budget is in use. A handler
+// that can pause then does, before a notification closes the connection.
 func (c *Conn) IsCrowded() bool {
 	budget := c.server.responseBytes
-	return c.QueuedBytes() > crowdedQueueBytes/2 && budget.used.Load() > budget.limit/2
+	return c.QueuedBytes() > crowdedQueueBytes/2 && budget.used.Load() > budget.limit/4
 }
 
 // ReleaseBytes returns the room of HoldBytes.

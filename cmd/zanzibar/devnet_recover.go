@@ -80,6 +80,9 @@ func recoverDevnet(command *cobra.Command, directory string, flags *planFlags, u
 			return err
 		}
 	}
+	if index >= 0 && !usesHistory {
+		flags.statement.OmitsStorage = true
+	}
 	if err := flags.writePlan(command, directory, evidence); err != nil {
 		return err
 	}

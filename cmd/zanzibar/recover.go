@@ -143,6 +143,9 @@ func (p *planFlags) writePlan(command *cobra.Command, clusterDirectory string, e
 	if statement.Gateways, err = provision.ListBundles(clusterDirectory, wire.RoleGateway); err != nil {
 		return err
 	}
+	if statement.HasStorage, err = provision.HasHistoryURL(clusterDirectory); err != nil {
+		return err
+	}
 	if p.changesPath != "" {
 		if statement.Changes, err = changefile.Read(p.changesPath); err != nil {
 			return err
@@ -165,7 +168,8 @@ func newPlanCommand() *cobra.Command {
 		Long: "Verify and execute the merged evidence of all nodes, select the chain that continues, and write\n" +
 			"EVIDENCE/" + recovery.PlanName + ". It changes no node.\n\n" +
 			"It refuses if a node is neither collected nor lost, if a majority of the producers has its disks,\n" +
-			"or if the evidence names something that the chain would lack.",
+			"if the object storage or a file could not be read, or if the evidence names something that the\n" +
+			"chain would lack.",
 		Args: cobra.ExactArgs(1),
 	}
 	directory := command.Flags().String("dir", "cluster", "the `directory` that \"zanzibar init\" wrote")

@@ -87,7 +87,7 @@ func (m *Machine) getOverloadReason() string {
 		return "the producer lacks a final block"
 	case m.chain.TailBytes() >= maxUnfinalizedBytes:
 		return "too many payments wait for finality"
-	case m.isArchiveBehind():
+	case m.isArchiveBehind() || len(m.certificates.stored) >= maxStoredCertificateCount:
 		return "the history index is behind"
 	default:
 		return ""

@@ -8,8 +8,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// maxStoredCertificateCount bounds the certificates of the state record while the archive is stalled.
-const maxStoredCertificateCount = 4
+// maxStoredCertificateCount is the number of certificates in the state record from which a leader refuses payments.
+// None is dropped before the archive has it, and a block without payments has none.
+const maxStoredCertificateCount = 128
 
 // certificates holds what this producer has issued as a leader. A certificate is published only once the state record
 // holds it, so a crash of all nodes loses the proof of no preconfirmation that a client has received.
@@ -62,7 +63,7 @@ func (m *Machine) issueCertificates() {
 			return earlier.Prefix.Position.Block == issued.Prefix.Position.Block && earlier.Prefix.Position.Epoch == issued.Prefix.Position.Epoch
 		}), issued)
 	}
-	c.stored, c.needsWrite = c.stored[max(0, len(c.stored)-maxStoredCertificateCount):], true
+	c.needsWrite = true
 }
 
 // beginCertificateWrite returns the certificates for the state record of a write that starts now.

@@ -65,11 +65,18 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+type withoutRetryKey struct{}
+
+// WithoutRetry returns a context with which RetryWhileFull returns the first error.
+func WithoutRetry(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutRetryKey{}, true)
+}
+
 // RetryWhileFull repeats operation while it fails for lack of space, until ctx ends. It logs one line
 // at the first such failure and one at the recovery.
 func RetryWhileFull(ctx context.Context, logger *slog.Logger, operation func() error) error {
 	err := operation()
-	if !IsDiskFull(err) {
+	if !IsDiskFull(err) || ctx.Value(withoutRetryKey{}) != nil {
 		return err
 	}
 	logger.Error("disk is full; retrying until space is available", "error", err)

@@ -18,7 +18,7 @@ func Fence(directory *datadir.Directory, request broker.FenceRequest, logger *sl
 		return err
 	}
 	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{
-		Logger: logger,
+		Logger: logger, FailsIfFull: true,
 		// The write would replace a state that may be intact, and this disk may be the last witness.
 		CanSkipUnreadable: func(failure error) (bool, error) { return false, failure },
 	})

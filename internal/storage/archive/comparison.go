@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ const (
 	comparisonRetryInterval = 100 * time.Millisecond
 	// snapshotArchiveTimeout bounds the wait for a peer to archive the block of a downloaded snapshot.
 	snapshotArchiveTimeout = 3 * time.Second
-	peerCountTimeout       = 3 * time.Second
+	peerAnswerTimeout      = 3 * time.Second
 )
 
 // ErrOtherChain reports that the final blocks of a data directory contradict those of the running producers.
@@ -60,10 +61,21 @@ func (s *Store) judgeBlock(block archiveapi.BlockID) archiveapi.Verdict {
 		if seal, err := s.readFinalSeal(block.Number); err == nil {
 			own = archiveapi.IdentifyBlock(seal)
 		} else if own.Hash, err = s.blocks.ReadBlockHash(block.Number); err != nil {
-			return s.judgeIndexedBlock(block)
+			return s.judgeAbsentBlock(block)
 		}
 	}
 	if own.Hash == block.Hash {
+		return archiveapi.VerdictSame
+	}
+	return archiveapi.VerdictDifferent
+}
+
+func (s *Store) judgeAbsentBlock(block archiveapi.BlockID) archiveapi.Verdict {
+	child, err := s.blocks.ReadSeal(block.Number + 1)
+	switch {
+	case err != nil:
+		return s.judgeIndexedBlock(block)
+	case child.Seal().Header.ParentHash == block.Hash:
 		return archiveapi.VerdictSame
 	}
 	return archiveapi.VerdictDifferent
@@ -144,9 +156,9 @@ func (c peerComparison) checkAgreement() error {
 	return nil
 }
 
-// CountRunningPeers returns the number of peers that have restored their state, and answer within peerCountTimeout.
+// CountRunningPeers returns the number of peers that have restored their state, and answer within peerAnswerTimeout.
 func (s *Store) CountRunningPeers(ctx context.Context) (peerCount int) {
-	ctx, cancel := context.WithTimeout(ctx, peerCountTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerAnswerTimeout)
 	defer cancel()
 	for _, peer := range s.compareWithPeers(ctx, archiveapi.IdentifyBlock(s.genesisSeal)) {
 		if peer.Comparison != nil && peer.IsRunning {
@@ -161,21 +173,30 @@ func (s *Store) IsEmpty() bool { return s.newestFinal.Load().Number == 0 }
 
 // ConfirmChain precedes Restore on a disk that came from a backup. It waits until a running peer has the newest stored
 // block, or every peer has answered and none contradicts it, as when all were restored. It fails if a running peer does.
+//
+// A peer may have neither that block nor its index. The final blocks of one generation form one chain, so such an
+// answer counts unless a recovery has intervened.
 func (s *Store) ConfirmChain(ctx context.Context) error {
 	own := *s.newestFinal.Load()
-	for attempt := 0; ; attempt++ {
-		isConfirmed, isUnanimous := false, true
+	for attempt, isExplained := 0, false; ; attempt++ {
+		isConfirmed, isUnanimous, isUndecided := false, true, false
 		for _, peer := range s.compareWithPeers(ctx, own) {
 			if err := peer.checkAgreement(); err != nil {
 				return err
 			}
-			isSame := peer.hasVerdict(archiveapi.VerdictSame)
-			isConfirmed, isUnanimous = isConfirmed || isSame && peer.IsRunning && peer.height == own.Number, isUnanimous && isSame
+			isSame, isUnknown := peer.hasVerdict(archiveapi.VerdictSame), peer.hasVerdict(archiveapi.VerdictUnknown)
+			isConfirmed = isConfirmed || isSame && peer.IsRunning && peer.height == own.Number
+			isUnanimous = isUnanimous && (isSame || isUnknown)
+			isUndecided = isUndecided || isUnknown && peer.TipGeneration != own.Generation
 		}
-		if isConfirmed || isUnanimous {
+		if isConfirmed || isUnanimous && (!isUndecided || s.isGenerationContinued(ctx, own)) {
 			return nil
 		}
-		if attempt == 0 {
+		if isUnanimous && !isExplained {
+			isExplained = true
+			s.options.Logger.Error("a recovery may have replaced the restored chain, and no peer can compare its "+
+				"block; use an empty disk or a newer backup", "block", own.Number)
+		} else if attempt == 0 {
 			s.options.Logger.Warn(
 				"waiting for a running producer, or all peers, to confirm the restored chain",
 				"block",
@@ -186,6 +207,21 @@ func (s *Store) ConfirmChain(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// isGenerationContinued reports whether a quorum of the generation of own has sealed the peers' oldest block after it.
+// The void blocks of a recovery are solo blocks of the replaced generation, and so prove nothing.
+func (s *Store) isGenerationContinued(ctx context.Context, own archiveapi.BlockID) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerAnswerTimeout)
+	defer cancel()
+	// Any one answer will do.
+	inventories, _ := s.options.Remote.ListInventories(ctx)
+	later := mergeOfferedBlocks(inventories).Intersect(history.Coverage{{First: own.Number + 1, Last: math.MaxInt64}})
+	if len(later) == 0 {
+		return false
+	}
+	seal, err := s.options.Remote.GetSeal(ctx, later[0].First)
+	return err == nil && !seal.Solo && chain.GetGeneration(seal.Epoch) == own.Generation
 }
 
 // CheckChain fails with ErrOtherChain if the peers show that the final chain of this producer has been replaced.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"testing"
@@ -143,4 +144,41 @@ func TestSnapshotAheadOfEveryArchiveIsNotAdopted(t *testing.T) {
 	require.Zero(t, restoreProducer(t, final, options, StoredEntries{}).finalHeight.Load())
 	stalled.run()
 	require.EqualValues(t, 30, restoreProducer(t, final, options, StoredEntries{}).finalHeight.Load())
+}
+
+// startWithoutIndex returns a producer of c that has only the blocks from first to 30, and no index of the others.
+func startWithoutIndex(t *testing.T, c *archivetest.Chain, first uint64) archiveapi.Endpoint {
+	producer := startProducer(t, c, Options{}).advance(first - 1).takeSnapshot()
+	producer.stop()
+	for _, name := range []string{datadir.BlocksName, datadir.IndexName} {
+		require.NoError(t, os.RemoveAll(producer.getPath(name)))
+	}
+	return producer.restart(nil).advance(30).endpoint
+}
+
+func TestRestoredChainIsConfirmedByPeersWithoutItsIndex(t *testing.T) {
+	t.Parallel()
+	original, recovered := archivetest.NewChain(t, 30), archivetest.NewRecoveredChain(t, 30, 18)
+	for name, test := range map[string]struct {
+		peerChain              *archivetest.Chain
+		height, peerFirstBlock uint64
+		expected               error
+	}{
+		"no recovery":                         {original, 10, 21, nil},
+		"the next block is stored":            {recovered, 17, 18, nil},
+		"a recovery after a stored block":     {recovered, 10, 15, nil},
+		"the next block contradicts":          {recovered, 20, 21, ErrOtherChain},
+		"a recovery before the stored blocks": {recovered, 20, 25, context.DeadlineExceeded},
+	} {
+		timeout := time.Minute
+		if errors.Is(test.expected, context.DeadlineExceeded) {
+			timeout = 5 * comparisonRetryInterval
+		}
+		peer := startWithoutIndex(t, test.peerChain, test.peerFirstBlock)
+		options := Options{Directory: writeArchive(t, original, test.height), Remote: newClient(original, peer, peer)}
+		store := openStore(t, original, options)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		require.ErrorIs(t, store.ConfirmChain(ctx), test.expected, name)
+		cancel()
+	}
 }

@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,4 +67,36 @@ func TestStoresSurviveARealFullDisk(t *testing.T) {
 	producer = startProducer(t, final, Options{Directory: producer.options.Directory})
 	producer.waitUntilComplete()
 	final.CheckReader(t, producer, 0, 200)
+}
+
+// sourceOnFullDisk fails like a snapshot for which the disk has no room.
+type sourceOnFullDisk struct{}
+
+func (sourceOnFullDisk) WriteSnapshot(io.Writer) (*chain.Entry, error) { return nil, syscall.ENOSPC }
+
+func TestRetentionFreesADiskWithoutRoomForAThirdSnapshot(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	producer := startProducer(t, final, Options{}).advance(10).takeSnapshot().restart(nil).advance(20).takeSnapshot()
+	producer = producer.restart(nil).advance(30)
+	producer.stop()
+	for _, isNewestIntact := range []bool{false, true} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(producer.options.Directory)))
+		store := openStore(t, final, Options{Directory: directory, RetentionBlocks: 5, minSnapshotCost: 1})
+		defer store.Close()
+		require.NoError(t, store.reindex(t.Context()))
+		require.NoError(t, store.index.FlushAll(t.Context()))
+		expectedFirst := uint64(21)
+		if !isNewestIntact {
+			archivetest.CorruptFile(t, store.state.GetSnapshotPath(20))
+			expectedFirst = 11
+		}
+		store.state.CountReplayCost(final.Blocks[30])
+		require.ErrorIs(t, store.saveSnapshotIfDue(t.Context(), sourceOnFullDisk{}), syscall.ENOSPC)
+		require.NoError(t, store.prune(t.Context()))
+		require.Equal(t, expectedFirst, store.blocks.GetCoverage()[0].First)
+		_, err := os.Stat(store.state.GetSnapshotPath(10))
+		require.Equal(t, isNewestIntact, errors.Is(err, os.ErrNotExist))
+	}
 }

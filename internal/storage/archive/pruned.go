@@ -9,8 +9,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
@@ -27,6 +29,16 @@ func (s *Store) prune(ctx context.Context) error {
 // are no longer served.
 func (s *Store) getDeletionFloor() uint64 {
 	return min(s.getRetentionFloor(), s.state.GetFallbackHeight()+1)
+}
+
+// saveSnapshotIfDue is the task that saves snapshots. Only a new one lets the retention free a full disk, and it needs
+// room itself.
+func (s *Store) saveSnapshotIfDue(ctx context.Context, source archiveapi.SnapshotSource) error {
+	err := s.state.SaveSnapshotIfDue(ctx, source)
+	if diskio.IsDiskFull(err) && s.getRetentionFloor() > s.getDeletionFloor() {
+		return errors.Join(err, s.state.GiveUpFallback(ctx))
+	}
+	return err
 }
 
 // getIndexFloor returns the oldest block that stays in the main index. The index of a block moves to the storage only

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
@@ -191,4 +194,40 @@ func TestIntactSnapshotThatWasSetAsideIsUsedAgain(t *testing.T) {
 	require.NoError(t, os.Rename(path, path+".unusable"))
 	require.NoError(t, os.RemoveAll(producer.getPath(datadir.BlocksName)))
 	require.EqualValues(t, 30, producer.restart(nil).finalHeight.Load())
+}
+
+func TestUnreadableProofsAreNeitherDeniedNorLost(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	original := startProducer(t, final, Options{sealDelay: 1}).advance(30).restart(nil)
+	original.waitUntilSealed()
+	original.stop()
+	path, blocks := original.findFile(datadir.BlocksName, "*.segment"), history.Range{First: 1, Last: 30}
+	options, device := newFaultyOptions(t, original.options.Directory)
+	store := openStore(t, final, options)
+	defer store.Close()
+	expected, err := store.segments.ReadProofs(blocks)
+	require.NoError(t, err)
+	withoutProofs, err := store.segments.PlanCopy(blocks, func(proofs []history.BlockProofs) {
+		for index := range proofs {
+			proofs[index] = history.NewBlockProofs(proofs[index].Certificates.Block)
+		}
+	})
+	require.NoError(t, err)
+	var replacement bytes.Buffer
+	require.NoError(t, withoutProofs.Write(&replacement))
+
+	device.FailReads(func(name string, _ int64, _ int) bool { return name == path })
+	_, err = store.segments.ReadProofs(blocks)
+	require.ErrorIs(t, err, diskio.ErrReadFailed)
+	require.NoError(t, store.importSegment(t.Context(), blocks, func(file io.Writer) error {
+		_, err := replacement.WriteTo(file)
+		return err
+	}))
+	device.FailReads(nil)
+	require.NoError(t, store.recheckFiles(t.Context()))
+	held, err := store.segments.ReadProofs(blocks)
+	require.NoError(t, err)
+	require.Equal(t, chain.MustEncodeRLP(expected), chain.MustEncodeRLP(held))
+	require.Equal(t, path, original.findFile(datadir.BlocksName, "*"), "the suspect is deleted")
 }

@@ -296,7 +296,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		})
 	}
 	tasks := map[string]func(context.Context) error{
-		"snapshot":     func(ctx context.Context) error { return s.state.SaveSnapshotIfDue(ctx, source) },
+		"snapshot":     func(ctx context.Context) error { return s.saveSnapshotIfDue(ctx, source) },
 		"prune":        s.prune,
 		"reindex":      s.reindex,
 		"backfill":     s.backfill,

@@ -61,8 +61,8 @@ type Extraction struct {
 	Gap error
 }
 
-// ExtractNewest writes into directory the part of an archive that gives the newest state: the newest intact snapshot,
-// and the blocks that follow it. It checks hash links but no signature, because their keys follow from the replay.
+// ExtractNewest writes into directory the part of an archive that gives the newest state: the newest authentic
+// snapshot, and the signed blocks that follow it. It needs the memory of one ledger.
 func (s *Store) ExtractNewest(ctx context.Context, directory string, logger *slog.Logger) (Extraction, error) {
 	for _, name := range []string{datadir.SnapshotsName, datadir.BlocksName} {
 		if err := diskio.CreateDirectory(filepath.Join(directory, name)); err != nil {
@@ -74,20 +74,27 @@ func (s *Store) ExtractNewest(ctx context.Context, directory string, logger *slo
 		return Extraction{}, err
 	}
 	for _, id := range ids {
-		seal, err := s.extractSnapshot(ctx, id, filepath.Join(directory, datadir.SnapshotsName))
+		path := filepath.Join(directory, datadir.SnapshotsName, fmt.Sprintf(datadir.SnapshotNameFormat, id.Height))
+		seal, schedule, err := s.extractSnapshot(ctx, id, path)
 		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrAbsent) {
 			logger.Warn("a snapshot of the object storage is left out", "error", err)
+			if err := os.RemoveAll(path); err != nil {
+				return Extraction{}, err
+			}
 			continue
 		} else if err != nil {
 			return Extraction{}, err
 		}
-		return s.extractBlocks(ctx, seal, filepath.Join(directory, datadir.BlocksName))
+		keys, err := newKeyFollower(schedule)
+		if err != nil {
+			return Extraction{}, err
+		}
+		return s.extractBlocks(ctx, seal, keys, filepath.Join(directory, datadir.BlocksName))
 	}
 	return Extraction{}, fmt.Errorf("the object storage has no intact snapshot of this chain below %s/", s.root)
 }
 
-func (s *Store) extractSnapshot(ctx context.Context, id SnapshotID, directory string) (*chain.Entry, error) {
-	path := filepath.Join(directory, fmt.Sprintf(datadir.SnapshotNameFormat, id.Height))
+func (s *Store) extractSnapshot(ctx context.Context, id SnapshotID, path string) (*chain.Entry, chain.Schedule, error) {
 	err := diskio.WriteFile(path, func(file io.Writer) error {
 		var fileErr error
 		err := s.ReadSnapshot(ctx, id, func(stored io.Reader) error {
@@ -101,23 +108,28 @@ func (s *Store) extractSnapshot(ctx context.Context, id SnapshotID, directory st
 		return cmp.Or(fileErr, err)
 	})
 	if err != nil {
-		return nil, err
+		return nil, chain.Schedule{}, err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	seal, schedule, err := s.authenticateSnapshot(ctx, path)
+	// Otherwise an old state could take the position of the newest.
+	if err == nil && (seal.Block != id.Height || chain.GetGeneration(seal.Epoch) != id.Generation) {
+		err = s.ReportCorruption(fmt.Errorf("the snapshot named after block %d is at %s", id.Height, seal.Position()))
 	}
-	defer file.Close()
-	return ledger.ReadSnapshotSeal(file, s.genesis)
+	return seal, schedule, err
 }
 
-func (s *Store) extractBlocks(ctx context.Context, seal *chain.Entry, directory string) (Extraction, error) {
+func (s *Store) extractBlocks(
+	ctx context.Context, seal *chain.Entry, keys keyFollower, directory string,
+) (Extraction, error) {
 	for {
 		var segment history.SegmentBuilder
 		var gap error
 		err := s.VisitBlocks(ctx, seal.Block+1, math.MaxUint64, nil, func(block *history.SingleBlock) bool {
 			if block.Parent != seal.Hash {
 				gap = fmt.Errorf("block %d does not follow the block before it", block.Seal.Block)
+				return false
+			}
+			if gap = keys.checkBlock(block); gap != nil {
 				return false
 			}
 			segment.Add(block)

@@ -51,6 +51,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Lazy, if it is not nil, lets Open return before the older segments are read.
 	Lazy *LazyLoading
+	// FailsIfFull makes a Write fail on a full disk instead of waiting.
+	FailsIfFull bool
 	// CanSkipUnreadable is called when a read of Open has failed, before anything is changed. Open reads the store
 	// again while it returns false, and fails with its error. If it is nil, Open skips the unreadable pages at once.
 	CanSkipUnreadable func(failure error) (bool, error)
@@ -273,7 +275,11 @@ func (s *Store) writeRecord(entries []*chain.Entry, entryBytes int) error {
 	clear(record[recordHeaderBytes+len(payload):])
 
 	header := recordHeader{number: writer.nextRecord, payloadBytes: uint32(len(payload)), payloadChecksum: diskio.ComputeChecksum(payload)}
-	err := diskio.RetryWhileFull(s.ctx, s.options.Logger, func() error {
+	ctx := s.ctx
+	if s.options.FailsIfFull {
+		ctx = diskio.WithoutRetry(ctx)
+	}
+	err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error {
 		s.adoptLoadedSegments()
 		trimCount := s.countTrimmable()
 		for _, trimmed := range writer.completed[:trimCount] {

@@ -248,3 +248,10 @@ func TestTrimFreesAStoreThatFilledTheDisk(t *testing.T) {
 	require.False(t, contents.IsDamaged)
 	require.Len(t, contents.Entries, 3)
 }
+
+func TestFullDiskFailsAWriteThatMustNotWait(t *testing.T) {
+	options := interceptWrites(func(segmentFile, string, []byte, int64) error { return syscall.ENOSPC })
+	options.FailsIfFull = true
+	store, _ := openStore(t, t.TempDir(), options)
+	require.ErrorIs(t, store.Write([]*chain.Entry{newEntry(1, 20)}, nil), syscall.ENOSPC)
+}

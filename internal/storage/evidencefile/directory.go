@@ -56,18 +56,20 @@ func Create(directory string, collect func(*Writer) (*Summary, error)) (name str
 	return name, file.Commit(name)
 }
 
-// AddSnapshot copies the ledger snapshot at path into directory if all its checksums match, and returns its seal.
+// AddSnapshot copies the ledger snapshot at path into directory if all its checksums match, and returns its seal. It
+// wraps diskio.ErrReadFailed if the file may be intact.
 func AddSnapshot(directory, path string, genesis *chain.Genesis) (chain.Position, error) {
-	source, err := os.Open(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return chain.Position{}, err
 	}
-	defer source.Close()
+	defer file.Close()
+	source := &diskio.TrackedReader{Reader: file}
 	seal, err := ledger.ReadSnapshotSeal(source, genesis)
 	if err != nil {
-		return chain.Position{}, err
+		return chain.Position{}, source.Classify(err)
 	}
-	if _, err := source.Seek(0, io.SeekStart); err != nil {
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return chain.Position{}, err
 	}
 	err = diskio.WriteFile(GetSnapshotPath(directory, seal.Position()), func(copied io.Writer) error {
@@ -78,7 +80,7 @@ func AddSnapshot(directory, path string, genesis *chain.Genesis) (chain.Position
 		return err
 	})
 	if err != nil {
-		return chain.Position{}, err
+		return chain.Position{}, source.Classify(err)
 	}
 	return seal.Position(), nil
 }

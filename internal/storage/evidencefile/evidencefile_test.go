@@ -79,7 +79,7 @@ func TestChangedFileIsRefused(t *testing.T) {
 		requireRefusal(name, flipped, name)
 	}
 	contents[len(magic)]++
-	requireRefusal(name, contents, "format version 2, expected 1")
+	requireRefusal(name, contents, "format version 3, expected 1 to 2")
 }
 
 func TestOnlyAWholeSnapshotIsCopied(t *testing.T) {

@@ -24,10 +24,12 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
-// FormatVersion is the version of an evidence file, and of the stream that a gateway serves.
-const FormatVersion = 1
+// FormatVersion is the version of an evidence file, and of the stream that a gateway serves. Version 1 lacks the
+// optional fields of the Summary.
+const FormatVersion = 2
 
 const (
 	magic = "ZNZEVIDENCE"
@@ -61,6 +63,11 @@ type Summary struct {
 	Snapshot    chain.Position       `json:"snapshot"`
 	OldestBlock uint64               `json:"oldestBlock"`
 	Changes     []chain.ConfigChange `json:"changes"`
+
+	Blocks        history.Coverage `json:"blocks,omitempty"`
+	IsStorage     bool             `json:"isStorage,omitempty"`
+	HasStorage    bool             `json:"hasStorage,omitempty"`
+	HasFailedRead bool             `json:"hasFailedRead,omitempty"`
 }
 
 // BackupSource is the Summary.Source of a backup.
@@ -134,8 +141,8 @@ func Read(input io.Reader, visitor Visitor) (*Summary, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil || string(header[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: it does not start with %s", ErrInvalid, magic)
 	}
-	if version := header[len(magic)]; version != FormatVersion {
-		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalid, version, FormatVersion)
+	if version := header[len(magic)]; version < 1 || version > FormatVersion {
+		return nil, fmt.Errorf("%w: format version %d, expected 1 to %d", ErrInvalid, version, FormatVersion)
 	}
 	for offset := int64(len(header)); ; {
 		kind, payload, err := readRecord(reader)

@@ -206,8 +206,7 @@ func readLeniently(file io.ReaderAt, start, end int64) []byte {
 // the record that starts data or follows such a record, or if the archive has a finality certificate of its block.
 func (b *Blocks) salvageBlocks(data []byte, previousNumber uint64) (blockCount int, _ error) {
 	// A start does not wait for space.
-	ctx, cancel := context.WithCancelCause(context.Background())
-	cancel(errors.New("the disk is full"))
+	ctx := diskio.WithoutRetry(context.Background())
 	writer := b.NewWriter()
 	defer writer.Close()
 	for block := range b.options.findBlocks(data, previousNumber) {

@@ -46,6 +46,9 @@ func (b *Branch) Fork(last *chain.Entry) *Branch {
 // Head returns the newest entry.
 func (b *Branch) Head() *chain.Entry { return b.Entries[len(b.Entries)-1] }
 
+// CloneAccounts returns the ledger after Head.
+func (b *Branch) CloneAccounts() *ledger.Ledger { return b.accounts.Clone() }
+
 func (b *Branch) append(entry *chain.Entry) *chain.Entry {
 	b.Entries = append(b.Entries, entry)
 	if entry.Kind == chain.KindSeal {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -145,5 +146,35 @@ func TestProducerHoldsAPeerSignatureOfEachBlockThatBecomesFinal(t *testing.T) {
 	startSecond()
 	requireVotes(leader.toSet()|second.toSet(), 7)
 	startThird()
+	s.end()
+}
+
+// The entry store has preallocated space, so a chain goes on preconfirming for a while after its disks have filled up.
+func TestCertificatesOutlastAStalledArchive(t *testing.T) {
+	t.Parallel()
+	const stalledBlockCount = 25
+	s := newScenario(t, 1, slowPayments)
+	heal := s.applyToEach(s.producers, func(n *node) func() { return n.stallArchive(math.MaxUint32) })
+	firstBlock := s.history.getFinalHeight() + 2
+	certified := map[uint64]bool{}
+	listStoredBlocks := func(blocks map[uint64]bool) map[uint64]bool {
+		for n := range s.iterate(s.producers) {
+			state, err := (&producer.Stored{State: n.disk.state}).Summarize()
+			require.NoError(t, err)
+			for _, certificate := range state.Certificates {
+				if block := certificate.Prefix.Position.Block; block >= firstBlock {
+					blocks[block] = true
+				}
+			}
+		}
+		return blocks
+	}
+	for s.history.getFinalHeight() < firstBlock+stalledBlockCount {
+		s.runFor(100 * millisecond)
+		listStoredBlocks(certified)
+	}
+	require.Greater(t, len(certified), 20)
+	require.Equal(t, certified, listStoredBlocks(map[uint64]bool{}))
+	heal()
 	s.end()
 }

@@ -102,6 +102,9 @@ func (e Evidence) applyToProducer(
 	if err != nil {
 		return err
 	}
+	if contents.ReadFailure != nil {
+		return fmt.Errorf("%w; try again, or move %s away", contents.ReadFailure, entries.findNewest())
+	}
 	target := planner.Producer{
 		Index: uint8(node.ID.Index), UnixTime: unixTime,
 		Stored: &producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged},
@@ -121,6 +124,9 @@ func (e Evidence) applyToProducer(
 	if errors.Is(err, planner.ErrAlreadyApplied) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if err := e.checkRequiredBlocks(ctx, node, directory, plan); err != nil {
 		return err
 	}
 	if err := checkPeers(ctx, node, plan.Generation); err != nil {
@@ -194,7 +200,7 @@ func (e Evidence) importFinalChain(
 	if err != nil {
 		return err
 	}
-	err = store.ImportRecovered(ctx, archive.RecoveredChain{
+	err = store.ImportRecovered(diskio.WithoutRetry(ctx), archive.RecoveredChain{
 		SnapshotPath: evidencefile.GetSnapshotPath(e.Directory, plan.Base), SnapshotHeight: plan.Base.Block,
 		VisitBlocks: plan.VisitFinalBlocks, Certificates: plan.ListCertificates(),
 		FinalityCertificates: plan.ListFinalityCertificates(), OldestBlock: plan.OldestBlock,
@@ -237,7 +243,7 @@ func (e Evidence) replaceEntryStore(paths entryStorePaths, disk *planner.Produce
 	if err := os.RemoveAll(pending); err != nil {
 		return err
 	}
-	store, _, err := entrystore.Open(pending, entrystore.Options{Logger: e.Logger})
+	store, _, err := entrystore.Open(pending, entrystore.Options{Logger: e.Logger, FailsIfFull: true})
 	if err != nil {
 		return err
 	}

@@ -73,6 +73,9 @@ func (c *Collection) String() string {
 	if c.HasMemory {
 		text += ", with its memory"
 	}
+	if c.HasFailedRead {
+		text += ", without what was unreadable"
+	}
 	return fmt.Sprintf("Collected %s into %s: %s.", c.Source, c.FileName, text)
 }
 
@@ -125,7 +128,7 @@ func (e Evidence) CollectBackup(ctx context.Context, genesis *chain.Genesis, pat
 			return err
 		}
 		defer os.RemoveAll(extracted)
-		if err := backup.ExtractNewest(file, c.GenesisHash, extracted); err != nil {
+		if c.Blocks, err = backup.ExtractNewest(file, c.GenesisHash, extracted); err != nil {
 			return err
 		}
 		if err := c.addSnapshot(statefiles.ListSnapshotPaths(extracted)); err != nil {
@@ -139,6 +142,7 @@ func (c *collector) addNode(node *config.Node, directory *datadir.Directory) (er
 	c.Changes, err = changefile.Read(directory.ConfigChangesPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.Logger.Warn("the stored configuration changes are left out", "error", err)
+		c.recordFailure(err)
 	}
 	switch node.ID.Role {
 	case wire.RoleProducer:
@@ -149,6 +153,13 @@ func (c *collector) addNode(node *config.Node, directory *datadir.Directory) (er
 		return c.addGateway(node, directory)
 	}
 	return errors.New("a verifier holds no evidence")
+}
+
+// recordFailure takes the reason for which something is left out, or nil.
+func (c *collector) recordFailure(err error) {
+	if errors.Is(err, diskio.ErrReadFailed) || diskio.IsUnreadable(err) || errors.Is(err, fs.ErrPermission) {
+		c.HasFailedRead = true
+	}
 }
 
 func (c *collector) addEntry(entry *chain.Entry) {
@@ -164,6 +175,8 @@ func (c *collector) addProducer(node *config.Node, directory *datadir.Directory)
 	if err != nil {
 		return err
 	}
+	c.HasStorage = node.HistoryURL != ""
+	c.recordFailure(contents.ReadFailure)
 	stored := producer.Stored{State: contents.State, IsDamaged: contents.IsDamaged}
 	state, err := stored.Summarize()
 	if err != nil {
@@ -196,6 +209,7 @@ func (c *collector) addSnapshot(paths []string) (err error) {
 			break
 		}
 		c.Logger.Warn("a snapshot is left out", "path", path, "error", err)
+		c.recordFailure(err)
 	}
 	c.Final = chain.MaxPosition(c.Final, c.Snapshot)
 	return err
@@ -208,6 +222,7 @@ func (c *collector) addArchive(archivePath string) error {
 	if err != nil {
 		return err
 	}
+	c.recordFailure(tail.CheckFullyRead())
 	blocks, err := history.InspectBlocks(filepath.Join(archivePath, datadir.BlocksName), c.Logger)
 	if err != nil {
 		return err
@@ -218,16 +233,21 @@ func (c *collector) addArchive(archivePath string) error {
 		unmigrated, err := earlier.Read(history.Range{First: number, Last: number})
 		if err := errors.Join(currentErr, err); err != nil {
 			c.Logger.Warn("certificates are left out", "block", number, "error", err)
+			c.recordFailure(err)
 		}
 		return unmigrated[0].Merge(current[0])
 	}
 	err = c.addBlocks(blocks, func(seal *chain.Entry) {
-		c.Final = chain.MaxPosition(c.Final, seal.Position())
-		c.writer.AddFinalityCertificate(readProofs(seal.Block).Finality)
+		finality := readProofs(seal.Block).Finality
+		if !c.IsStorage || finality.IsComplete() {
+			c.Final = chain.MaxPosition(c.Final, seal.Position())
+		}
+		c.writer.AddFinalityCertificate(finality)
 	})
 	if err != nil {
 		return err
 	}
+	c.Blocks = c.Blocks.Merge(blocks.GetKeptCoverage().Intersect(history.Coverage{{Last: c.Final.Block}}))
 	// The archive also has certificates of blocks that are not final.
 	for number := c.Snapshot.Block + 1; number <= c.GreatestBlock && c.ctx.Err() == nil; number++ {
 		c.writer.AddBlockCertificates(readProofs(number).Certificates)
@@ -254,6 +274,9 @@ func (c *collector) addBlocks(blocks *history.Blocks, handleSeal func(*chain.Ent
 			handleSeal(block.SealEntry())
 		}
 	}
+	if blocks.GetUnreadableCoverage().GetHeight() > c.Snapshot.Block {
+		c.HasFailedRead = true
+	}
 	return nil
 }
 
@@ -262,6 +285,7 @@ func (c *collector) addBroker(directory *datadir.Directory) error {
 	if err != nil {
 		return err
 	}
+	c.recordFailure(contents.ReadFailure)
 	state, err := broker.DecodeState(contents.State)
 	if err != nil {
 		return err

@@ -5,16 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/evidencefile"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/tools/recovery/planner"
 )
 
-// maxDetachedBlocks bounds the blocks that are collected after a gap in the object storage.
-const maxDetachedBlocks = 1000
+// detachedPageBlockCount is the size of one listing of the blocks after a gap in the object storage.
+const detachedPageBlockCount = 1000
 
 // CollectHistory copies the newest state of the object storage of a producer. The plan treats it like a backup.
 func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Collection, error) {
@@ -23,6 +27,7 @@ func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Colle
 		return nil, err
 	}
 	return e.collect(ctx, node.Genesis, evidencefile.BackupSource, func(c *collector) error {
+		c.IsStorage = true
 		extracted, err := os.MkdirTemp(e.Directory, "history-*.tmp")
 		if err != nil {
 			return err
@@ -48,11 +53,20 @@ func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Colle
 // addDetachedBlocks copies the blocks from first on, which do not connect to the earlier ones. The plan then either
 // connects them with other evidence, or refuses to lose them silently.
 func (c *collector) addDetachedBlocks(storage *coldstore.Store, first uint64) error {
-	listed, err := storage.ListBlocks(c.ctx, first, maxDetachedBlocks)
-	if err != nil {
-		return err
-	}
-	for _, blocks := range listed {
+	for {
+listed, err := storage.ListBlocks(c.ctx, first, detachedPageBlockCount)
+if err != nil || len(listed) == 0 {
+return err
+}
+if err := c.addStoredBlocks(storage, listed); err != nil {
+return err
+}
+first = listed.GetHeight() + 1
+}
+}
+
+func (c *collector) addStoredBlocks(storage *coldstore.Store, listed history.Coverage) error {
+for _, blocks := range listed {
 		for number := blocks.First; number <= blocks.Last; number++ {
 			stored, err := storage.ReadBlock(c.ctx, number, nil)
 			if errors.Is(err, coldstore.ErrCorrupt) {
@@ -95,4 +109,58 @@ func checkHistoryIsStored(ctx context.Context, node *config.Node, base chain.Pos
 		return errNeedsRestore
 	}
 	return err
+}
+
+// checkRequiredBlocks fails if the chain would lack blocks that the plan has found on this producer or in a backup.
+func (e Evidence) checkRequiredBlocks(
+	ctx context.Context, node *config.Node, directory *datadir.Directory, plan *planner.Plan,
+) error {
+	blocks, err := history.InspectBlocks(filepath.Join(directory.ArchivePath(), datadir.BlocksName), e.Logger)
+	if err != nil {
+		return err
+	}
+	present := blocks.GetKeptCoverage()
+	if retention := node.RetentionBlocks; retention > 0 && plan.Final.Block > retention && len(present) > 0 {
+		// A restored producer that has run may have pruned them.
+		present = present.Merge(history.Coverage{{Last: min(plan.Final.Block-retention, present[0].First)}})
+	}
+	fromBackup, soleCopies := plan.ListRequiredBlocks(node.ID)
+	missing, err := subtractStoredBlocks(ctx, node, fromBackup.Subtract(present))
+	if err != nil {
+		return err
+	} else if len(missing) > 0 {
+		return fmt.Errorf(`only a backup has the %s; move the data directory away, and run "zanzibar restore" on `+
+			"this producer first", planner.FormatBlocks(missing))
+	}
+	missing, err = subtractStoredBlocks(ctx, node, soleCopies.Subtract(present))
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("%w: it had the only copy of the %s; put it back, restore a backup with those, "+
+			"or name it in --lost", planner.ErrDiskChanged, planner.FormatBlocks(missing))
+	}
+	return err
+}
+
+// subtractStoredBlocks returns those of blocks that the object storage of node lacks. It lists only the ends of a
+// range.
+func subtractStoredBlocks(
+	ctx context.Context, node *config.Node, blocks history.Coverage,
+) (missing history.Coverage, _ error) {
+	if node.HistoryURL == "" || len(blocks) == 0 {
+		return blocks, nil
+	}
+	storage, err := node.OpenHistory()
+	if err != nil {
+		return nil, err
+	}
+	for _, required := range blocks {
+		first, firstErr := storage.ListBlocks(ctx, required.First, 1)
+		last, lastErr := storage.ListBlocks(ctx, required.Last, 1)
+		if err := errors.Join(firstErr, lastErr); err != nil {
+			return nil, fmt.Errorf("look for the %s in the object storage: %w", planner.FormatBlocks(blocks), err)
+		}
+		if !first.Covers(required.First, required.First) || !last.Covers(required.Last, required.Last) {
+			missing = append(missing, required)
+		}
+	}
+	return missing, nil
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	// PlanFormatVersion is the version of the plan file.
-	PlanFormatVersion = 1
+	PlanFormatVersion = 2
 	// PlanName is the name of that file in an evidence directory.
 	PlanName = "plan.json"
 )
@@ -33,6 +33,8 @@ type Statement struct {
 	Lost            []string             `json:"lost"`
 	Trusted         []string             `json:"trusted"`
 	AcceptLossAfter *uint64              `json:"acceptLossAfter"`
+	HasStorage      bool                 `json:"hasStorage"`
+	OmitsStorage    bool                 `json:"omitsStorage"`
 }
 
 // planFile names all inputs of a plan, so that each producer computes it again and takes nothing on trust.
@@ -105,7 +107,10 @@ func (e Evidence) readPlan(genesis *chain.Genesis) (*planFile, error) {
 // usePlan builds the plan for the inputs of file, and keeps its evidence files open while use runs.
 func (e Evidence) usePlan(genesis *chain.Genesis, file *planFile, use func(*planner.Plan) error) error {
 	statement := file.Statement
-	input := &planner.Input{Genesis: genesis, Changes: statement.Changes, AcceptLossAfter: statement.AcceptLossAfter}
+	input := &planner.Input{
+		Genesis: genesis, Changes: statement.Changes, AcceptLossAfter: statement.AcceptLossAfter,
+		HasStorage: statement.HasStorage, OmitsStorage: statement.OmitsStorage,
+	}
 	var gatewaysError, lostError, trustedError error
 	input.Gateways, gatewaysError = ParseNodes(statement.Gateways)
 	input.Lost, lostError = ParseNodes(statement.Lost)
@@ -123,7 +128,8 @@ func (e Evidence) usePlan(genesis *chain.Genesis, file *planFile, use func(*plan
 			Fence: opened.Fence, IsIntact: opened.IsIntact, Promised: opened.Promised, Accepted: opened.Accepted,
 			Final: opened.Final, Snapshot: opened.Snapshot, Changes: opened.Changes, Certificates: opened.Certificates,
 			FinalityCertificates: opened.FinalityCertificates, OldestBlock: opened.OldestBlock, Store: opened,
-			FencedAt: opened.FencedAt,
+			FencedAt: opened.FencedAt, Blocks: opened.Blocks, IsStorage: opened.IsStorage,
+			HasStorage: opened.HasStorage, HasFailedRead: opened.HasFailedRead,
 		}
 		if opened.Source != evidencefile.BackupSource {
 			if source.Node, err = wire.ParseNodeID(opened.Source); err != nil || source.Node.Role == wire.RoleVerifier {

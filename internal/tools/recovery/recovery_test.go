@@ -140,7 +140,7 @@ func TestApplyTakesOnlyThePlanThatTheEvidenceGives(t *testing.T) {
 	require.NoError(t, err)
 	for expected, edit := range map[string][2]string{
 		"differs from what its evidence gives": {`"keptBlock": 3`, `"keptBlock": 2`},
-		"format version 2, expected 1":         {`"formatVersion": 1`, `"formatVersion": 2, "added": 1`},
+		"format version 3, expected 2":         {`"formatVersion": 2`, `"formatVersion": 3, "added": 1`},
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(contents), edit[0], edit[1], 1)), 0o600))
 		_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)

@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -36,10 +37,27 @@ func Restore(
 	ctx context.Context, reader io.Reader, dataDirectory string, node wire.NodeID, genesis *chain.Genesis,
 ) (Summary, error) {
 	return restoreArchive(ctx, dataDirectory, node, genesis, func(target string) (manifest, error) {
-		return readFiles(reader, genesis.ComputeHash(), func(name string, contents io.Reader) error {
+		described, err := readFiles(reader, genesis.ComputeHash(), func(name string, contents io.Reader) error {
 			return extractFile(name, contents, target)
 		})
+		if err != nil {
+			return described, err
+		}
+		return described, checkSnapshots(target, genesis)
 	})
+}
+
+// checkSnapshots compares the accounts with their state root. The peers confirm only the hash of a block, and the later
+// roots follow from the changes alone.
+func checkSnapshots(directory string, genesis *chain.Genesis) error {
+	for _, path := range statefiles.ListSnapshotPaths(directory) {
+		if _, _, err := coldstore.CheckSnapshotState(path, genesis); errors.Is(err, coldstore.ErrForgedState) {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RestoreFromStorage is Restore for the newest state of an object storage. The producer reads the earlier history from

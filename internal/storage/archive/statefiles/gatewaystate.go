@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	confirmationTimeout = 5 * time.Second
 	// maxQueuedGatewayBlocks bounds the blocks that wait for a gateway's disk. A block that is dropped makes a snapshot due.
 	maxQueuedGatewayBlocks = 4
+	// minGatewayBlockBytes is the least size of the blocks after a snapshot at which the next one is due.
+	minGatewayBlockBytes = 16 << 20
 )
 
 // GatewayState is a gateway's copy of the final state on its own disk, which spares it the download of a snapshot at a
@@ -34,13 +38,17 @@ const (
 //
 // Restore loads the newest snapshot and its deltas, replays the stored blocks, and returns the result only once a producer has shown
 // the same seal at that height. A seal's hash covers the whole chain before it. Run then stores each final block, and a
-// new snapshot whenever the blocks after the last one take as many bytes, or have a gap.
+// new snapshot whenever the blocks after the last one take half as much again, or have a gap.
 type GatewayState struct {
 	Files
 	minAccountCount int
 	// isStored is set by Restore if the ledger has at least minAccountCount accounts.
 	isStored atomic.Bool
 	queue    chan *chain.Block
+	// blockBytes is the size of the blocks that were stored since the last snapshot began, or that Restore has found.
+	blockBytes atomic.Int64
+	// isFileEndDue makes the writer start a new block file, because only whole files are deleted.
+	isFileEndDue atomic.Bool
 }
 
 // OpenGatewayState opens the files in options.Directory. options.Remote is required. A ledger with fewer than
@@ -90,7 +98,19 @@ func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entr
 		g.removeFiles()
 	}
 	g.Height.Store(restored.seal.Block)
+	g.blockBytes.Store(g.measureBlockFiles())
 	return restored.ledger, restored.seal, nil
+}
+
+// measureBlockFiles returns the size of the block files that it can list.
+func (g *GatewayState) measureBlockFiles() (byteCount int64) {
+	entries, _ := os.ReadDir(filepath.Join(g.options.Directory, datadir.BlocksName))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
 }
 
 // DownloadSnapshot returns a producer's newest final state, and the seal of its block. It logs its progress.
@@ -180,12 +200,16 @@ func (g *GatewayState) Run(ctx context.Context, source archiveapi.SnapshotSource
 	writing.Go(func() { g.writeQueue(ctx) })
 	writing.Go(func() { g.RunDeltas(ctx, source) })
 	g.RepeatTask(ctx, "snapshot", func(ctx context.Context) error {
-		save := g.SaveSnapshotIfDue
-		if g.snapshots.getNewest().height == 0 && g.Height.Load() > 0 {
-			// A gateway has no genesis accounts to replay from.
-			save = g.SaveSnapshot
+		// A gateway has no genesis accounts to replay from.
+		lacksSnapshot := g.snapshots.getNewest().height == 0 && g.Height.Load() > 0
+		blockBytes := g.blockBytes.Load()
+		var err error
+		if lacksSnapshot || blockBytes >= max(minGatewayBlockBytes, g.getStateBytes()*3/2) || g.isSnapshotDue() {
+			g.isFileEndDue.Store(true)
+			if err = g.SaveSnapshot(ctx, source); err == nil {
+				g.blockBytes.Add(-blockBytes)
+			}
 		}
-		err := save(ctx, source)
 		if diskio.IsDiskFull(err) {
 			// Only a new snapshot frees the blocks, so they must not keep it from being written.
 			g.removeFiles()
@@ -202,7 +226,16 @@ func (g *GatewayState) writeQueue(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case block := <-g.queue:
-			err := writer.Append(ctx, block)
+			var err error
+			if g.isFileEndDue.Swap(false) {
+				err = writer.Finish(ctx)
+			}
+			for _, entry := range block.Entries {
+				g.blockBytes.Add(int64(len(entry.Encoded)))
+			}
+			if err == nil {
+				err = writer.Append(ctx, block)
+			}
 			if err == nil {
 				err = writer.Commit()
 			}

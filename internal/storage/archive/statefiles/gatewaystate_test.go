@@ -115,3 +115,13 @@ func TestGatewaySavesASnapshotAfterAGapAndStoresNoSmallLedger(t *testing.T) {
 		require.Empty(t, names)
 	}
 }
+
+func TestGatewayDeletesItsBlocksOnceTheyOutgrowTheSnapshot(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	gateway := startGateway(t, final, t.TempDir(), 0, final.Serve(t, 5, 1).Endpoint).storeUntil(20)
+	gateway.blockBytes.Add(minGatewayBlockBytes)
+	archivetest.WaitUntil(t, func() bool { return gateway.GetSnapshotHeight() == 20 })
+	gateway.storeUntil(21)
+	archivetest.WaitUntil(t, func() bool { return gateway.Blocks.GetCoverage()[0].First == 21 })
+}

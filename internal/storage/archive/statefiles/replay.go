@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/blockpipeline"
@@ -119,8 +120,7 @@ func (s *Files) fastForward(ctx context.Context, current *state, isStored bool) 
 
 // writeDownloadedBlocks drains blocks. It does not wait for a full disk: the node starts, and saves a snapshot as soon as it can.
 func (s *Files) writeDownloadedBlocks(blocks <-chan *chain.Block) (err error) {
-	noRetry, cancel := context.WithCancel(context.Background())
-	cancel()
+	noRetry := diskio.WithoutRetry(context.Background())
 	writer := s.Blocks.NewBulkWriter()
 	for block := range blocks {
 		if err == nil && !s.Blocks.GetCoverage().Covers(block.Number(), block.Number()) {

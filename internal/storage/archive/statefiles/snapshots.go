@@ -131,6 +131,18 @@ func (s *snapshotSet) listUnusableHeights() (heights []uint64) {
 	return heights
 }
 
+// removeOlder deletes the snapshots before height.
+func (s *snapshotSet) removeOlder(height uint64) (failures error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, file := range *s.files.Load() {
+		if file.height < height {
+			failures = errors.Join(failures, os.Remove(s.getPath(file.height)))
+		}
+	}
+	return errors.Join(failures, s.refresh())
+}
+
 // reinstate undoes setAside.
 func (s *snapshotSet) reinstate(height uint64) error {
 	s.mu.Lock()

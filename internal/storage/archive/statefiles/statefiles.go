@@ -3,6 +3,7 @@ package statefiles
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +20,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
@@ -49,11 +52,16 @@ func (s *Files) RepeatTask(ctx context.Context, name string, task func(context.C
 }
 
 const (
+	// writerStallTimeout is how long a pending snapshot waits for a writer that makes no progress on a full disk.
+	writerStallTimeout = 20 * time.Second
 	// snapshotBytesPerSecond paces the snapshots and the deltas together.
 	snapshotBytesPerSecond = 128 << 20
 	// The cost of a replay is counted in payments. A block and an entry each cost as much as these many.
 	BlockReplayCost = 200
 	EntryReplayCost = 2
+	// Those costs cover these sizes of an entry and of a payment.
+	entryOverheadBytes   = 512
+	maxSmallPaymentBytes = 256
 	// DefaultMinSnapshotCost is the replay cost at which a snapshot is due.
 	DefaultMinSnapshotCost = 1_000_000
 	// snapshotBytesPerCost postpones the snapshot of a large ledger, so that snapshots write at most
@@ -107,6 +115,8 @@ type Files struct {
 	recheckedHeights []uint64
 	// lastDelta is the newest delta that this process has saved, or nil. Only RunDeltas uses it.
 	lastDelta *ledger.Delta
+	// verifiedHeight is that of the last snapshot which GiveUpFallback has verified, or 0.
+	verifiedHeight atomic.Uint64
 	// deltaBytes is the size of the stored deltas.
 	deltaBytes atomic.Int64
 
@@ -171,7 +181,28 @@ func (s *Files) ReadSnapshotSeal() (*chain.Entry, error) {
 }
 
 // GetFallbackHeight returns the block from which Restore replays if the newest snapshot is corrupt.
-func (s *Files) GetFallbackHeight() uint64 { return s.snapshots.getFallbackHeight() }
+func (s *Files) GetFallbackHeight() uint64 {
+	if height := s.verifiedHeight.Load(); height > 0 && height == s.GetSnapshotHeight() {
+		return height
+	}
+	return s.snapshots.getFallbackHeight()
+}
+
+// GiveUpFallback frees a disk that has no room for another snapshot, so that the retention can go on. If the newest
+// snapshot is intact, it deletes the one before, and GetFallbackHeight no longer keeps the blocks between them.
+func (s *Files) GiveUpFallback(ctx context.Context) error {
+	height := s.GetSnapshotHeight()
+	if height == 0 || height == s.verifiedHeight.Load() {
+		return nil
+	}
+	damage, err := s.verifyFile(ctx, s.GetSnapshotPath(height), nil, ledger.VerifySnapshot)
+	if err := errors.Join(damage, err); err != nil {
+		return err
+	}
+	s.options.Logger.Warn("the disk has no room for a snapshot; keeping only the newest", "block", height)
+	s.verifiedHeight.Store(height)
+	return s.snapshots.removeOlder(height)
+}
 
 // GetSnapshotPath returns the file of the snapshot at height.
 func (s *Files) GetSnapshotPath(height uint64) string { return s.snapshots.getPath(height) }
@@ -192,7 +223,31 @@ func (s *Files) DurableHeight() uint64 {
 }
 
 func getReplayCost(block *chain.Block) int64 {
-	return BlockReplayCost + EntryReplayCost*int64(len(block.Entries)) + int64(block.SealEntry().Count)
+	cost := BlockReplayCost + EntryReplayCost*int64(len(block.Entries)) + int64(block.SealEntry().Count)
+	for _, entry := range block.Entries {
+		if entry.Kind == chain.KindBatch {
+			cost += getLargePaymentCost(entry)
+		}
+	}
+	return cost
+}
+
+// getLargePaymentCost returns what a batch costs beyond one for each payment: its further transfers, which take as long
+// to replay, or its further bytes, which take as much disk. It does not read a batch of small payments.
+func getLargePaymentCost(batch *chain.Entry) int64 {
+	smallBytes := entryOverheadBytes + maxSmallPaymentBytes*int64(batch.Count-batch.FirstIndex)
+	extraBytes := int64(len(batch.Encoded)) - smallBytes
+	if extraBytes <= 0 {
+		return 0
+	}
+	var transferCount int64
+	var buffer effects.Effects
+	records := batch.Records()
+	for _, row := range records.ListEffectRows() {
+		records.DecodeEffects(row, &buffer)
+		transferCount += int64(max(0, len(buffer.Transfers)-1))
+	}
+	return max(transferCount, extraBytes/snapshotBytesPerCost)
 }
 
 // CountReplayCost brings the next snapshot nearer by the cost of a stored block.
@@ -229,18 +284,34 @@ func (s *Files) applyJitter(dueCost int64) int64 {
 // SaveSnapshotIfDue saves one if the replay would take too long, or would stop at a missing block, or if the deltas
 // take too much space.
 func (s *Files) SaveSnapshotIfDue(ctx context.Context, source archiveapi.SnapshotSource) error {
-	isReplayLong := s.replayCost.Load() >= s.applyJitter(max(s.getSnapshotDueCost(), s.getPostponedSnapshotCost()))
-	hasGap := s.Height.Load() > s.DurableHeight()
-	if isReplayLong || hasGap || 2*s.deltaBytes.Load() >= s.getDeltaBudget() {
+	if s.isSnapshotDue() {
 		return s.SaveSnapshot(ctx, source)
 	}
 	return nil
 }
 
+func (s *Files) isSnapshotDue() bool {
+	isReplayLong := s.replayCost.Load() >= s.applyJitter(max(s.getSnapshotDueCost(), s.getPostponedSnapshotCost()))
+	hasGap := s.Height.Load() > s.DurableHeight()
+	return isReplayLong || hasGap || 2*s.deltaBytes.Load() >= s.getDeltaBudget()
+}
+
 // waitForBlock precedes a commit. A snapshot ahead of the stored blocks would let a restart skip those blocks, on
-// every producer at once.
+// every producer at once. It fails if the writer has stalled on a full disk, whose space the pending file may hold.
 func (s *Files) waitForBlock(ctx context.Context, number uint64) error {
-	return s.Progress.WaitUntil(ctx, func() bool { return s.Height.Load() >= number })
+	for {
+		height := s.Height.Load()
+		periodCtx, cancel := context.WithTimeout(ctx, writerStallTimeout)
+		err := s.Progress.WaitUntil(periodCtx, func() bool { return s.Height.Load() >= number })
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		freeBytes, err := diskio.GetFreeBytes(s.options.Directory)
+		if err == nil && s.Height.Load() == height && freeBytes < chain.MaxBlockByteLimit {
+			return fmt.Errorf("block %d is not stored: %w", height+1, syscall.ENOSPC)
+		}
+	}
 }
 
 // SaveSnapshot stores the live state.

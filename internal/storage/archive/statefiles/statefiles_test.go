@@ -1,11 +1,13 @@
 package statefiles
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func TestBusyChainPostponesTheSnapshotUpToABound(t *testing.T) {
@@ -29,4 +31,21 @@ func TestBusyChainPostponesTheSnapshotUpToABound(t *testing.T) {
 		require.NoError(t, node.SaveSnapshotIfDue(t.Context(), node.source))
 		require.Equal(t, test.isDue, node.GetSnapshotHeight() == 3, name)
 	}
+}
+
+func TestReplayCostCountsEachTransferAndLargeMemos(t *testing.T) {
+	const transferCount, memoBytes = 256, 100_000
+	branch := chainfixture.NewNetwork(1).NewBranch()
+	branch.OpenQuorumEpoch()
+	branch.Seal()
+	measureCost := func(addPayments func()) int64 {
+		addPayments()
+		branch.Seal()
+		return getReplayCost(branch.Blocks[len(branch.Blocks)-1]) - BlockReplayCost - 2*EntryReplayCost
+	}
+	transfers := slices.Repeat([]chainfixture.Transfer{{Sender: 0, Receiver: 1, Value: 1}}, transferCount)
+	require.EqualValues(t, transferCount, measureCost(func() { branch.AddTransfers(transfers...) }))
+	require.GreaterOrEqual(t, measureCost(func() { branch.AddSplit(0, 0, transfers...) }), int64(transferCount))
+	withMemo := chainfixture.Transfer{Sender: 0, Receiver: 1, Value: 1, Memo: make([]byte, memoBytes)}
+	require.InEpsilon(t, memoBytes/snapshotBytesPerCost, measureCost(func() { branch.AddTransfers(withMemo) }), 0.02)
 }

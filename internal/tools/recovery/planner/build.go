@@ -39,12 +39,8 @@ func Build(in *Input) (*Plan, error) {
 	if err := in.checkNodes(); err != nil {
 		return nil, err
 	}
-	baseSource, err := in.findBase()
-	if err != nil {
-		return nil, err
-	}
-	p := &Plan{input: in, BaseSource: baseSource}
-	accounts, err := p.loadBase()
+	p := &Plan{input: in}
+	accounts, err := p.selectBase()
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +94,7 @@ func (p *Plan) selectChain() {
 	p.root = g.base
 	for _, source := range p.input.Sources {
 		v := g.vertices[source.Final.Hash]
-		if !source.isGateway() && v != nil && v.isUsable() && v.position.Outranks(p.root.position) {
+		if v != nil && source.provesFinal(v) && v.isUsable() && v.position.Outranks(p.root.position) {
 			p.root = v
 		}
 	}

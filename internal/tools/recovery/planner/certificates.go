@@ -121,7 +121,7 @@ func (g *graph) acceptFinality(
 // seal that is proven final.
 func (g *graph) dismissForks(sources []*Source) {
 	for _, source := range sources {
-		if v := g.vertices[source.Final.Hash]; v != nil && !source.isGateway() {
+		if v := g.vertices[source.Final.Hash]; v != nil && source.provesFinal(v) {
 			v.isFinal = true
 		}
 	}

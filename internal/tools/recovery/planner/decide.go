@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -36,6 +37,7 @@ func (p *Plan) decide() (err error) {
 	if err := p.scheduleLostChanges(); err != nil {
 		return err
 	}
+	p.describeHistory()
 	p.describeEntries()
 	p.describeCertificates()
 	p.describeSources(usedGeneration)
@@ -88,6 +90,9 @@ func (p *Plan) checkLosses() error {
 	addLoss := func(cause error, loss Loss) {
 		reason = cmp.Or(reason, cause)
 		p.Losses = append(p.Losses, loss)
+	}
+	for _, loss := range p.input.listUnreadSources() {
+		addLoss(ErrUnreadSource, loss)
 	}
 	var trusted, uncertified *vertex
 	for _, v := range p.graph.ordered {
@@ -143,11 +148,18 @@ func (p *Plan) checkLosses() error {
 	remedy := "collect more evidence"
 	if errors.Is(reason, ErrChangeList) {
 		remedy = "give the list that was published last"
+	} else if errors.Is(reason, ErrUnreadSource) {
+		remedy = "collect it again"
 	} else if p.Losses[0].IsUnproven {
 		remedy = "collect more evidence, name a gateway that is not compromised in --trust"
 	}
+	losses := []string{p.Losses[0].String()}
+	// The flag accepts all of them, so none may hide behind a source that the operator knows to be gone.
+	for index := 1; index < len(p.Losses) && p.Losses[index-1].Position.Block == 0; index++ {
+		losses = append(losses, p.Losses[index].String())
+	}
 	return fmt.Errorf("%w: %s, and the recovered chain ends after block %d; %s, or give --accept-loss-after %d",
-		reason, p.Losses[0], p.KeptBlock, remedy, p.KeptBlock)
+		reason, strings.Join(losses, ", "), p.KeptBlock, remedy, p.KeptBlock)
 }
 
 // selectHigher returns the vertex of higher rank. first may be nil.
@@ -230,8 +242,10 @@ func (p *Plan) describeSources(usedGeneration uint64) {
 		}
 		p.Sources = append(p.Sources, described)
 	}
-	if in.hasSource(wire.NodeID{}, func(*Source) bool { return true }) {
-		p.Sources = append(p.Sources, SourceReport{Name: "backup", IsCollected: true})
+	for _, name := range []string{"backup", "storage"} {
+		if in.hasSource(wire.NodeID{}, func(source *Source) bool { return source.GetName() == name }) {
+			p.Sources = append(p.Sources, SourceReport{Name: name, IsCollected: true})
+		}
 	}
 	p.KeepsPreconfirmations = p.WitnessCount >= in.Genesis.BrokerQuorum() &&
 		!slices.ContainsFunc(p.Losses, func(loss Loss) bool { return !loss.IsUnproven }) &&

@@ -82,9 +82,7 @@ func (p *Plan) checkProducer(target Producer) error {
 		}
 	}
 	final := chain.MaxPosition(stored.Final, target.Archived)
-	// The final blocks of one generation form one chain. The plan has no means to compare those before the base.
-	isBeforeBase := final.Block < p.Base.Block && chain.GetGeneration(final.Epoch) == chain.GetGeneration(p.Base.Epoch)
-	if final.Block > 0 && !isBeforeBase && !p.path.contains(final) {
+	if final.Block > 0 && !p.isOnChain(final) {
 		return fmt.Errorf("%w: it ends at %s; move its data directory away, and apply the plan to an empty one",
 			ErrOtherChain, final)
 	}

@@ -1,6 +1,6 @@
 // Package planner decides which chain continues after a majority of the producers has lost its disks.
 //
-//  1. The base is the newest snapshot of a producer or a backup. The root is their greatest final seal.
+//  1. The base is the newest authentic snapshot of a producer or a backup. The root is their greatest final seal.
 //  2. Entries connect to the base by their hash links. Each needs the signature of the key that the change records
 //     of its own chain give, and that chain must be able to record every change of the published list.
 //  3. Producers, brokers and backups do not lie. An entry that only gateways hold counts if a certificate covers it,
@@ -9,7 +9,9 @@
 //     was committed at a lower rank, so best needs no proof that it was committed itself.
 //  5. A solo chain is kept only if it contains best, and while it is not dated in the future.
 //     The result is executed and checked as in an audit.
-//  6. If valid evidence names something that the result lacks, the operator must accept its loss.
+//  6. If valid evidence names something that the result lacks, or a source was not read, the operator
+//
+// must accept its loss.
 //
 // The package has no clock, socket or file. It holds a fixed-size record for each entry after the base, and reads the
 // entries themselves one block at a time.
@@ -21,6 +23,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	archived "github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 // The reasons for which Build refuses. Each is wrapped with the values and the remedy.
@@ -32,6 +35,7 @@ var (
 	ErrChangeList     = errors.New("the published change list disagrees with the chain")
 	ErrGap            = errors.New("evidence names entries that the recovered chain lacks")
 	ErrUncertified    = errors.New("only gateways hold the newest blocks, and no certificate covers them")
+	ErrUnreadSource   = errors.New("a source may hold later blocks")
 	ErrInvalidChain   = errors.New("the evidence holds an invalid chain")
 	ErrTooManyEntries = errors.New("the evidence holds too many entries")
 )
@@ -51,6 +55,9 @@ type Input struct {
 	Trusted []wire.NodeID
 	// AcceptLossAfter, unless it is nil, permits any loss as long as the block with that number is kept.
 	AcceptLossAfter *uint64
+	// HasStorage is set if the deployment has an object storage. A Source can say so too. With
+	// OmitsStorage, the operator has asked to go on without it.
+	HasStorage, OmitsStorage bool
 }
 
 // Source is one collection from a node or a backup.
@@ -72,6 +79,14 @@ type Source struct {
 	Snapshot chain.Position
 	// OldestBlock is the first block of a producer's archive, or 0.
 	OldestBlock uint64
+	// Blocks is the final blocks of a producer's archive or of a backup, also those up to Snapshot.
+	Blocks archived.Coverage
+	// IsStorage is set for the object storage, which is like a backup that is final only as far as certificates show.
+	IsStorage bool
+	// HasStorage is set for a producer that has one in its configuration.
+	HasStorage bool
+	// HasFailedRead is set if a part of the disk is missing from the collection because it could not be read.
+	HasFailedRead bool
 	// Changes is the node's copy of the final changes.
 	Changes []chain.ConfigChange
 	// Certificates and FinalityCertificates are not verified.
@@ -80,15 +95,20 @@ type Source struct {
 	Store                Store
 }
 
-// GetName returns the name of the node, or "backup".
+// GetName returns the name of the node, "backup" or "storage".
 func (s *Source) GetName() string {
-	if s.Node == (wire.NodeID{}) {
+	if s.IsStorage {
+		return "storage"
+	} else if s.Node == (wire.NodeID{}) {
 		return "backup"
 	}
 	return s.Node.String()
 }
 
 func (s *Source) isGateway() bool { return s.Node.Role == wire.RoleGateway }
+
+// provesFinal reports whether v, the vertex of Final, is known to be final.
+func (s *Source) provesFinal(v *vertex) bool { return !s.isGateway() && (!s.IsStorage || v.isFinal) }
 
 // Store holds the large parts of a Source.
 type Store interface {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	archived "github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 // Report is the result of a plan. Its JSON is part of the plan file.
@@ -21,6 +22,9 @@ type Report struct {
 	Tip   chain.Position `json:"tip"`
 	// OldestBlock is the first block that any producer retains.
 	OldestBlock uint64 `json:"oldestBlock"`
+	// BackupBlocks holds the blocks up to Base that a backup has and no producer.
+	BackupBlocks archived.Coverage `json:"backupBlocks,omitempty"`
+	SoleCopies   []HistoryReport   `json:"soleCopies,omitempty"`
 	// KeptBlock is the newest sealed block of Best.
 	KeptBlock uint64 `json:"keptBlock"`
 	// Height is the block up to which each producer seals blocks with a void mark on Tip.
@@ -61,13 +65,19 @@ type SourceReport struct {
 // Loss is evidence of something that the recovered chain lacks.
 type Loss struct {
 	Evidence string `json:"evidence"`
-	// Position has only its Block set if the evidence is a finality certificate.
+	// Position has only its Block set if the evidence is a finality certificate, and is zero for a source that
+	// was not read.
 	Position chain.Position `json:"position"`
-	// IsUnproven is set if it rests on the word of untrusted gateways.
+	// IsUnproven is set if it rests on the word of untrusted gateways, or is only possible.
 	IsUnproven bool `json:"isUnproven"`
 }
 
-func (l Loss) String() string { return fmt.Sprintf("%s at height %d", l.Evidence, l.Position.Block) }
+func (l Loss) String() string {
+	if l.Position == (chain.Position{}) {
+		return l.Evidence
+	}
+	return fmt.Sprintf("%s at height %d", l.Evidence, l.Position.Block)
+}
 
 // UnhonoredCertificate is a valid preconfirmation certificate whose entry the recovered chain lacks.
 type UnhonoredCertificate struct {
@@ -133,6 +143,12 @@ func (r *Report) String() string {
 			note = ", void before the failure"
 		}
 		addLine("  Certificate not honored: %s%s", certificate.Position, note)
+	}
+	for _, sole := range r.SoleCopies {
+		addLine("  History that no other producer has: %s on %s", FormatBlocks(sole.Blocks), sole.Name)
+	}
+	if len(r.BackupBlocks) > 0 {
+		addLine("  History that only a backup has: %s. Restore it on the lost producers.", FormatBlocks(r.BackupBlocks))
 	}
 	if r.KeepsPreconfirmations {
 		addLine("Guarantee: every preconfirmation is kept.")

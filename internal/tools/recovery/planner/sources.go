@@ -122,24 +122,6 @@ func (in *Input) getMaxSoloTime(quorumTime uint64) uint64 {
 	return max(times[(len(times)-1)/2], quorumTime) + wallclock.MaxSoloLeadSeconds
 }
 
-// findBase returns the source with the newest snapshot. Among equals it prefers a producer, which has the history.
-func (in *Input) findBase() (*Source, error) {
-	var base *Source
-	for _, source := range in.Sources {
-		switch {
-		case source.isGateway() || source.Snapshot.IsZero():
-		case base == nil || source.Snapshot.Outranks(base.Snapshot):
-			base = source
-		case source.Snapshot == base.Snapshot && source.Node.Role == wire.RoleProducer:
-			base = source
-		}
-	}
-	if base == nil {
-		return nil, fmt.Errorf("%w: collect a producer's disk or a backup", ErrNoBase)
-	}
-	return base, nil
-}
-
 // buildRequiredSchedule returns the published list, with the later changes that a trusted source holds as final.
 // A change that became final just before the failure may never have been published.
 //

@@ -1,0 +1,133 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
+	"github.com/zamora-pay/zanzibar/internal/tools/recovery/planner"
+)
+
+// writeBlocks writes blocks to one finished file in directory.
+func (d *disks) writeBlocks(directory string, blocks []*chain.Block) *history.Segments {
+	stored, err := history.OpenBlocks(directory, history.BlocksOptions{Logger: d.evidence.Logger})
+	require.NoError(d, err)
+	writer := stored.NewWriter()
+	for _, block := range blocks {
+		require.NoError(d, writer.Append(d.Context(), block))
+	}
+	require.NoError(d, writer.Finish(d.Context()))
+	tail, err := history.OpenTail(d.TempDir(), diskio.Disk{})
+	require.NoError(d, err)
+	return history.NewSegments(stored, tail)
+}
+
+// writeBackup returns the path of a backup of the whole branch.
+func (d *disks) writeBackup() string {
+	var contents, snapshot bytes.Buffer
+	seal, accounts := d.branch.Head(), d.branch.CloneAccounts()
+	require.NoError(d, accounts.WriteSnapshot(&snapshot, seal, accounts.Checkpoint()))
+	stream, err := backup.NewWriter(&contents, d.network.Genesis.ComputeHash(), seal.Block)
+	require.NoError(d, err)
+	name := "snapshots/" + fmt.Sprintf(datadir.SnapshotNameFormat, seal.Block)
+	require.NoError(d, stream.AddFile(name, int64(snapshot.Len()), func(output io.Writer) error {
+		_, err := snapshot.WriteTo(output)
+		return err
+	}))
+	segments := d.writeBlocks(d.TempDir(), d.branch.Blocks[1:])
+	_, err = segments.VisitFiles(seal.Block, func(name string, byteCount int64, write func(io.Writer) error) error {
+		return stream.AddFile("blocks/"+name, byteCount, write)
+	})
+	require.NoError(d, errors.Join(err, stream.Finish()))
+	path := filepath.Join(d.TempDir(), "backup")
+	require.NoError(d, os.WriteFile(path, contents.Bytes(), 0o600))
+	return path
+}
+
+// loadKeys gives producer-0 its signing key.
+func (d *disks) loadKeys() *config.Node {
+	node, path := d.nodes["producer-0"], filepath.Join(d.TempDir(), "signing.key")
+	// This is the seed of that key in chainfixture.NewNetwork(1).
+	seed := [ed25519.SeedSize]byte{1, 0}
+	require.NoError(d, keyfile.Append(path, keyfile.Block{Key: ed25519.NewKeyFromSeed(seed[:])}))
+	node.Producers = []string{"127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"}
+	authority, err := clusterca.Create(filepath.Join(d.TempDir(), "ca"))
+	require.NoError(d, err)
+	files, err := authority.Issue(d.TempDir(), node.ID, time.Hour)
+	require.NoError(d, err)
+	node.Credentials, err = transport.LoadCredentials(node.ID, node.Genesis.ComputeHash(), files)
+	require.NoError(d, err)
+	node.Keyring, err = keyring.Load(path, node.ID, node.Genesis)
+	require.NoError(d, err)
+	return node
+}
+
+func TestStartedReplacementMustBeRestoredFromTheCollectedBackup(t *testing.T) {
+	d := createDisks(t)
+	node, backupPath := d.loadKeys(), d.writeBackup()
+	d.writeBlocks(filepath.Join(node.DataDirectory, "archive", "blocks"), d.branch.Blocks[1:2])
+	_, err := d.evidence.CollectBackup(t.Context(), node.Genesis, backupPath)
+	require.NoError(t, err)
+	d.fenceAndPlan()
+	_, err = d.evidence.Apply(t.Context(), node, testTime)
+	require.ErrorContains(t, err, "only a backup has the blocks 2 to 3")
+
+	node.DataDirectory = t.TempDir()
+	file, err := os.Open(backupPath)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = backup.Restore(t.Context(), file, node.DataDirectory, node.ID, node.Genesis)
+	require.NoError(t, err)
+	_, err = d.evidence.Apply(t.Context(), node, testTime)
+	require.NoError(t, err)
+}
+
+func TestPlanAccountsForTheStorageOfACollectedProducer(t *testing.T) {
+	d := createDisks(t)
+	d.nodes["producer-0"].HistoryURL = "file:///absent"
+	for name := range d.nodes {
+		d.fence(name, testTime)
+	}
+	_, err := d.evidence.WritePlan(d.network.Genesis, d.statement)
+	require.ErrorIs(t, err, planner.ErrUnreadSource)
+}
+
+func TestAllBlocksAfterALostObjectAreCollected(t *testing.T) {
+	const height = detachedPageBlockCount + 10
+	d := createDisks(t)
+	d.branch.SealUntil(height + 1)
+	node := d.nodes["producer-0"]
+	node.HistoryURL = "file://" + t.TempDir()
+	storage, err := node.OpenHistory()
+	require.NoError(t, err)
+	withoutLimit := func(output io.Writer) io.Writer { return output }
+	require.NoError(t, storage.PutSnapshot(t.Context(), node.GenesisAccountsFile, withoutLimit))
+	segments := d.writeBlocks(t.TempDir(), d.branch.Blocks[1:])
+	// The brokers have the first blocks.
+	for number := uint64(3); number <= height; number++ {
+		copied, err := segments.PlanCopy(history.Range{First: number, Last: number}, nil)
+		require.NoError(t, err)
+		require.NoError(t, storage.PutBlock(t.Context(), copied, ""))
+	}
+	_, err = d.evidence.CollectHistory(t.Context(), node)
+	require.NoError(t, err)
+	require.EqualValues(t, height, d.fenceAndPlan().KeptBlock)
+}

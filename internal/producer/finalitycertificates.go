@@ -8,8 +8,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// storedFinalityBlockCount bounds the finality certificates of the state record.
-const storedFinalityBlockCount = 4
+// storedFinalityBlockCount bounds the finality certificates of the state record while the archive is stalled.
+const storedFinalityBlockCount = 64
 
 // finalityCertifier turns finality votes into complete certificates, which the tree keeps and heartbeats carry.
 //
@@ -109,7 +109,7 @@ func (m *Machine) listAnnouncedFinality(finalHeight uint64) []chain.FinalityCert
 	return m.listFinalityCertificates(first, finalHeight, wire.MaxFinalityVoteCount)
 }
 
-// listStoredFinality returns the certificates for a state record with that final height. The archive writes a
+// listStoredFinality returns the certificates for a state record with that final height. The archive may get a
 // certificate just after its block, so only the next block shows that it is on disk.
 func (m *Machine) listStoredFinality(finalHeight uint64) []chain.FinalityCertificate {
 	first := min(m.environment.GetArchivedHeight(), finalHeight)

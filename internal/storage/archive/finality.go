@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -53,6 +54,22 @@ func (s *Store) buildFinalityCertificate(block chain.BlockSummary) chain.Finalit
 		}
 	}
 	return certificate
+}
+
+// storeVotedFinality precedes the write of blocks. A producer that restarts with a block on its own disk fetches
+// nothing, so the votes in memory would be lost.
+func (s *Store) storeVotedFinality(ctx context.Context, blocks []*chain.Block) error {
+	if s.options.Signer == nil {
+		return nil
+	}
+	var voted []chain.FinalityCertificate
+	for _, block := range blocks {
+		certificate := s.buildFinalityCertificate(chain.SummarizeBlock(block.SealEntry()))
+		if certificate.IsComplete() {
+			voted = append(voted, certificate)
+		}
+	}
+	return diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.segments.WriteFinality(voted) })
 }
 
 // GetFinalityCertificate implements Reader.

@@ -235,3 +235,18 @@ func TestLastProducerProvesABlockWhoseCertificateNoNodeHolds(t *testing.T) {
 		return err
 	})
 }
+
+func TestBlockOnDiskHasItsFinalityCertificateAfterACrash(t *testing.T) {
+	t.Parallel()
+	built := archivetest.NewChain(t, 1)
+	block, options := summarizeBlock(built, 1), Options{Directory: t.TempDir(), Signer: built.Network.Producers[0]}
+	crashed := openStore(t, built, options)
+	vote := wire.FinalityVote{Block: block, Signature: built.Network.SignFinality(block, 1).Signatures[0].Signature}
+	crashed.AddFinalityVotes(1, []wire.FinalityVote{vote})
+	crashed.Append(built.Blocks[1])
+	writer := crashed.blocks.NewWriter()
+	require.NoError(t, crashed.writeBlocks(t.Context(), writer, built.Blocks[1:]))
+	writer.Close()
+	require.NoError(t, crashed.Close())
+	requireFinality(t, built, startProducer(t, built, options), 1, 0, 1)
+}

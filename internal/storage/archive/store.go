@@ -385,6 +385,9 @@ func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 	if len(blocks) == 0 {
 		return nil
 	}
+	if err := s.storeVotedFinality(ctx, blocks); err != nil {
+		return err
+	}
 	if err := s.storeBlocks(ctx, writer, blocks); err != nil {
 		return err
 	}

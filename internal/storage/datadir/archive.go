@@ -8,5 +8,8 @@ const (
 	SnapshotsName   = "snapshots"
 )
 
+// LaterBlocksName is the subdirectory of a gateway's state for the blocks that its producers lacked at a start.
+const LaterBlocksName = "later-blocks"
+
 // SnapshotNameFormat gives the name of a snapshot from its block number.
 const SnapshotNameFormat = "%012d.snapshot"

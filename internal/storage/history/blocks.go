@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -170,6 +172,27 @@ func (b *Blocks) Prune(floor uint64) error {
 	}
 	b.mu.Unlock()
 	return removeFiles(b.directory, names)
+}
+
+// LinkFiles durably gives each file that may hold a block from first on a second name, in directory.
+func (b *Blocks) LinkFiles(directory string, first uint64) error {
+	failures := diskio.CreateDirectory(directory)
+	b.mu.RLock()
+	var names []string
+	for _, source := range b.listOverlappingFiles(Range{first, math.MaxInt64}) {
+		names = append(names, source.name)
+	}
+	for _, kept := range b.mu.unfinished {
+		names = append(names, kept.name)
+	}
+	b.mu.RUnlock()
+	for _, name := range names {
+		err := os.Link(filepath.Join(b.directory, name), filepath.Join(directory, name))
+		if !errors.Is(err, fs.ErrExist) {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return errors.Join(failures, b.disk.SyncPath(directory))
 }
 
 func removeFiles(directory string, names []string) error {

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -187,4 +188,26 @@ func FuzzSalvageBlocks(f *testing.F) {
 			require.Equal(t, Coverage{{1, 1}}, store.GetCoverage())
 		}
 	})
+}
+
+func TestTornRecordIsNotSearched(t *testing.T) {
+	branch := chainfixture.NewNetwork(1).NewBranch()
+	branch.Seal()
+	// A search would decode this block at each copy, and ask for its certificate.
+	memo := bytes.Repeat(chain.MustEncodeRLP(branch.Blocks[1]), 10)
+	branch.AddTransfers(chainfixture.Transfer{Sender: 1, Receiver: 2, Value: 1, Memo: memo})
+	branch.Seal()
+	directory := t.TempDir()
+	writer := appendBlocks(t, openBlocks(t, directory), branch.Blocks[2:])
+	contents, err := os.ReadFile(writer.file.Name())
+	require.NoError(t, err)
+	options := newBlocksOptions(t)
+	options.ReadProofs = func(number uint64) BlockProofs {
+		t.Errorf("the search has found block %d in a memo", number)
+		return BlockProofs{}
+	}
+	clear(contents[len(contents)-10:])
+	for _, torn := range [][]byte{contents, contents[:len(contents)-10]} {
+		require.Empty(t, slices.Collect(options.findBlocks(torn, 0)))
+	}
 }

@@ -197,6 +197,10 @@ func (t *Tail) Read(number uint64) BlockProofs {
 	return NewBlockProofs(number)
 }
 
+func (t *Tail) holds(proofs BlockProofs) bool {
+	return t.Read(proofs.Certificates.Block).Includes(proofs)
+}
+
 func (t *Tail) getEntry(number uint64) (tailEntry, bool) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -231,6 +235,10 @@ func (t *Tail) CountBlocks() int {
 func (t *Tail) add(added []BlockProofs) error {
 	t.writer.Lock()
 	defer t.writer.Unlock()
+	// Another caller may have stored the same proofs while this one waited.
+	if !slices.ContainsFunc(added, func(proofs BlockProofs) bool { return !t.holds(proofs) }) {
+		return nil
+	}
 	err := fs.ErrNotExist
 	if t.writer.end > 0 {
 		err = t.appendRecord(added)

@@ -307,11 +307,16 @@ func (c *collector) addGateway(node *config.Node, directory *datadir.Directory) 
 			return fmt.Errorf("read the memory of the running gateway, which a restart would lose: %w", err)
 		}
 	}
-	blocks, err := history.InspectBlocks(filepath.Join(directory.StatePath(), datadir.BlocksName), c.Logger)
-	if err != nil {
-		return err
+	for _, name := range []string{datadir.BlocksName, datadir.LaterBlocksName} {
+		blocks, err := history.InspectBlocks(filepath.Join(directory.StatePath(), name), c.Logger)
+		if err != nil {
+			return err
+		}
+		if err := c.addBlocks(blocks, func(*chain.Entry) {}); err != nil {
+			return err
+		}
 	}
-	return c.addBlocks(blocks, func(*chain.Entry) {})
+	return nil
 }
 
 func (c *collector) addGatewayMemory(node *config.Node) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 const (
@@ -47,6 +48,8 @@ type GatewayState struct {
 	queue    chan *chain.Block
 	// blockBytes is the size of the blocks that were stored since the last snapshot began, or that Restore has found.
 	blockBytes atomic.Int64
+	// laterHeight is the last block of keepLaterBlocks, or 0.
+	laterHeight uint64
 	// isFileEndDue makes the writer start a new block file, because only whole files are deleted.
 	isFileEndDue atomic.Bool
 }
@@ -94,12 +97,41 @@ func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entr
 		}
 	}
 	g.isStored.Store(restored.ledger.AccountCount() >= g.minAccountCount)
+	if err := g.keepLaterBlocks(restored.seal.Block); err != nil {
+		g.options.Logger.Warn("the blocks that the producers lack are not kept", "error", err)
+	}
 	if isReplaced || !g.isStored.Load() {
 		g.removeFiles()
 	}
 	g.Height.Store(restored.seal.Block)
 	g.blockBytes.Store(g.measureBlockFiles())
 	return restored.ledger, restored.seal, nil
+}
+
+// keepLaterBlocks links the block files that go beyond height into LaterBlocksName. After a majority of the producers
+// was lost, they may be the only copy of final blocks.
+func (g *GatewayState) keepLaterBlocks(height uint64) error {
+	directory := filepath.Join(g.options.Directory, datadir.LaterBlocksName)
+	if g.Blocks.GetKeptCoverage().GetHeight() > height {
+		if err := g.Blocks.LinkFiles(directory, height+1); err != nil {
+			return err
+		}
+	}
+	later, err := history.InspectBlocks(directory, g.options.Logger)
+	if err != nil {
+		return err
+	}
+	g.laterHeight = later.GetKeptCoverage().GetHeight()
+	return g.deleteLaterBlocks(height)
+}
+
+// deleteLaterBlocks deletes the files of keepLaterBlocks once the final chain has reached their last block.
+func (g *GatewayState) deleteLaterBlocks(height uint64) error {
+	if g.laterHeight == 0 || height < g.laterHeight {
+		return nil
+	}
+	g.laterHeight = 0
+	return os.RemoveAll(filepath.Join(g.options.Directory, datadir.LaterBlocksName))
 }
 
 // measureBlockFiles returns the size of the block files that it can list.
@@ -214,7 +246,7 @@ func (g *GatewayState) Run(ctx context.Context, source archiveapi.SnapshotSource
 			// Only a new snapshot frees the blocks, so they must not keep it from being written.
 			g.removeFiles()
 		}
-		return errors.Join(err, g.Blocks.Prune(g.snapshots.getNewest().height+1))
+		return errors.Join(err, g.Blocks.Prune(g.snapshots.getNewest().height+1), g.deleteLaterBlocks(g.Height.Load()))
 	})
 }
 

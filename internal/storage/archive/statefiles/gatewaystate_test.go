@@ -2,8 +2,11 @@ package statefiles
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"math"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -14,6 +17,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
@@ -124,4 +128,21 @@ func TestGatewayDeletesItsBlocksOnceTheyOutgrowTheSnapshot(t *testing.T) {
 	archivetest.WaitUntil(t, func() bool { return gateway.GetSnapshotHeight() == 20 })
 	gateway.storeUntil(21)
 	archivetest.WaitUntil(t, func() bool { return gateway.Blocks.GetCoverage()[0].First == 21 })
+}
+
+// A survivor that is behind may be the only producer that answers before a recovery.
+func TestGatewayKeepsTheBlocksThatItsProducersLack(t *testing.T) {
+	t.Parallel()
+	final, directory := archivetest.NewChain(t, 30), t.TempDir()
+	startGateway(t, final, directory, 0, final.Serve(t, 5, 1).Endpoint).storeUntil(20).stop()
+	gateway := startGateway(t, final, directory, 0, final.Serve(t, 10, 1).Endpoint)
+	path := filepath.Join(directory, datadir.LaterBlocksName)
+	later, err := history.InspectBlocks(path, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.True(t, later.GetCoverage().Covers(11, 20))
+	gateway.storeUntil(20)
+	archivetest.WaitUntil(t, func() bool {
+		_, err := os.Stat(path)
+		return errors.Is(err, fs.ErrNotExist)
+	})
 }

@@ -1,6 +1,6 @@
 # loss-15: proofs that a stop of several nodes takes away
 
-**Found by** a model that checked a record against the promises (56 cases), and from the documents. Five parts are fixed, and one remains.
+**Found by** a model that checked a record against the promises (56 cases), and from the documents. Six parts are fixed, and one remains.
 
 ## The brokers' acks, after finality or at a graceful stop
 
@@ -61,12 +61,23 @@ and `TestProofThatOnlyAGatewayHoldsReachesEveryNode` in `test/readers`, with all
 
 **Cost.** About 200 bytes in each signed heartbeat and in a broker's record, which no longer holds a whole heartbeat. No further signature is made. A producer's state has version 3.
 
+## No finality proof after a crash between a block and its certificate
+
+**Cause.** Two goroutines wrote them, in either order.
+
+**Fix.** The writer of blocks first stores the certificates for which it has the votes. The state record keeps 64 of them instead of four while the archive is stalled.
+
+**Test.** `TestBlockOnDiskHasItsFinalityCertificateAfterACrash`.
+
+**Cost.** A block waits for the sync of its certificate, which was made anyway.
+
 ## What remains
 
 The call gives -32005 until a second producer returns, for a block whose certificate no running node holds. Nothing is lost, and no answer is wrong.
 
 - The block is not among the newest 256 of a solo chain, and the sweep has not reached it.
-- The survivor crashed before it had written the certificate, and has the block on its own disk, so it fetches nothing.
 - The survivor has the block from brokers that have restarted, and that kept only the newest certificate.
+
+No local change helps there, because the second signature never reached the survivor. Two designs would, and neither was built: a proof through the certificate of a later block and the headers between, which every verifier would have to learn; or not reporting such a block as final, which would also hold back the certified blocks after it.
 
 `TestLastProducerProvesABlockWhoseCertificateNoNodeHolds` is expected to fail.

@@ -18,3 +18,5 @@ The third test below also showed a remaining case of api-2: a listing gave -3200
 **Cost.** One small synced write for each deletion of block files. After a retention is raised, a backup needs `--force` until both peers have answered once since the start.
 A file that is already lost at the first start on this version still reads as pruned while no peer supplies it. That disk holds nothing that tells the two cases apart. Backups are refused then too.
 `TestBlockFileThatAnEarlierReleaseLostIsNotPruned` shows that, as an expected failure.
+
+**No fix is possible for that.** Take two producers of an earlier release with the same blocks and snapshots. One has pruned its oldest block file, and its retention was then removed. The other has lost that file. An index file that spans the boundary stays in the main index of both, so their disks and configurations are equal, and any program gives both one answer. "Missing" would leave the first unready for ever (api-2). Neither answer denies a payment, and the blocks are gone in both cases.

@@ -21,3 +21,5 @@ Index files have version 2. An earlier release deletes a file of an unknown vers
 
 **What remains.** Blocks that an earlier release indexed keep 62 bits. The hashes of those that are pruned are gone, and indexing the others again would refuse lookups for as long as that takes.
 So a receiver must still treat a match as no evidence. `TestOtherHashIsExcludedFromABlockThatAnEarlierReleaseIndexed` in `internal/storage/history` is expected to fail.
+
+**No fix is possible for a block that is pruned.** Two chains that differ only in the later bits of that hash leave the same index, so any program gives both one answer. In one of them the payment is final, so that answer cannot be null. The error claims nothing.

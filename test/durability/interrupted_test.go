@@ -49,7 +49,12 @@ func TestInterruptedProceduresLoseNoPayment(t *testing.T) {
 	s.runCommand(withConfig(order[1], "backup", backupPath)...)
 	s.waitForFinalBlocks(5)
 	s.stop()
+	// The wipe may cut off an empty block after these, whose seal no other node has yet.
+	s.waitForFinalBlocks(2)
+	keptHeight := s.getFinalHeight(gateways[1])
 	s.Fault("wipe", lost)
+	// Otherwise the survivor would catch up from the log.
+	s.Fault("cut", "producers", "gateways,brokers")
 	s.Fault("start", "producers")
 	s.waitForHeights(survivor, "answers", func(heights) bool { return true })
 
@@ -63,7 +68,7 @@ func TestInterruptedProceduresLoseNoPayment(t *testing.T) {
 	}
 	s.runInterrupted([]string{
 		"recover", "plan", "--dir", s.Directory, "--changes", changesPath, "--lost", lost,
-		"--trust", strings.Join(gateways, ","), evidence,
+		"--trust", strings.Join(gateways, ","), "--accept-loss-after", fmt.Sprint(keptHeight), evidence,
 	})
 	for _, name := range order[1:] {
 		output, err := exec.Command(s.Executable, withConfig(name, "recover", "apply", evidence)...).CombinedOutput()
@@ -79,6 +84,7 @@ func TestInterruptedProceduresLoseNoPayment(t *testing.T) {
 		s.runInterrupted(withConfig(name, "recover", "apply", evidence))
 	}
 	s.Fault("stop", "gateways")
+	s.Fault("heal")
 	s.Fault("start", "producers,brokers,gateways")
 	s.waitUntilHealthy()
 	receipts := s.listReceipts()

@@ -202,6 +202,7 @@ func TestUnreadableProofsAreNeitherDeniedNorLost(t *testing.T) {
 	original := startProducer(t, final, Options{sealDelay: 1}).advance(30).restart(nil)
 	original.waitUntilSealed()
 	original.stop()
+	require.NoError(t, os.Remove(original.getPath(history.TailName)))
 	path, blocks := original.findFile(datadir.BlocksName, "*.segment"), history.Range{First: 1, Last: 30}
 	options, device := newFaultyOptions(t, original.options.Directory)
 	store := openStore(t, final, options)

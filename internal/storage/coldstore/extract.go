@@ -132,6 +132,11 @@ func (s *Store) extractBlocks(
 			if gap = keys.checkBlock(block); gap != nil {
 				return false
 			}
+			// An abandoned solo block has a valid seal too.
+			if len(keys.listFinalitySignatures(block).Signatures) == 0 {
+				gap = fmt.Errorf("block %d has no valid finality signature", block.Seal.Block)
+				return false
+			}
 			segment.Add(block)
 			seal = block.Seal
 			return !segment.IsFull()

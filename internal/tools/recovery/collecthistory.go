@@ -54,19 +54,19 @@ func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Colle
 // connects them with other evidence, or refuses to lose them silently.
 func (c *collector) addDetachedBlocks(storage *coldstore.Store, first uint64) error {
 	for {
-listed, err := storage.ListBlocks(c.ctx, first, detachedPageBlockCount)
-if err != nil || len(listed) == 0 {
-return err
-}
-if err := c.addStoredBlocks(storage, listed); err != nil {
-return err
-}
-first = listed.GetHeight() + 1
-}
+		listed, err := storage.ListBlocks(c.ctx, first, detachedPageBlockCount)
+		if err != nil || len(listed) == 0 {
+			return err
+		}
+		if err := c.addStoredBlocks(storage, listed); err != nil {
+			return err
+		}
+		first = listed.GetHeight() + 1
+	}
 }
 
 func (c *collector) addStoredBlocks(storage *coldstore.Store, listed history.Coverage) error {
-for _, blocks := range listed {
+	for _, blocks := range listed {
 		for number := blocks.First; number <= blocks.Last; number++ {
 			stored, err := storage.ReadBlock(c.ctx, number, nil)
 			if errors.Is(err, coldstore.ErrCorrupt) {

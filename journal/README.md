@@ -59,6 +59,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [pruned-history](pruned-history.md): Answers about pruned payments.
 - [proof-retention](proof-retention.md): Keeping void marks and proofs available.
 - [object-storage](object-storage.md): Bounded disks without pruning.
+- [storage-deletions](storage-deletions.md): What each deletion that rests on the object storage knows.
 - [scrub](scrub.md): Finding and repairing corruption.
 - [restart](restart.md): Starting quickly with a large ledger.
 - [snapshot-deltas](snapshot-deltas.md): Deltas between the snapshots of a large ledger.

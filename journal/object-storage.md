@@ -29,4 +29,4 @@ indexing follows the hash links backward from a stored block, and a start drops 
 
 ## Left open
 
-An unknown hash needs the storage, because a bounded disk cannot hold a filter of all payments. No task scrubs the objects of deleted blocks; `zanzibar verify --history-url` reads them all.
+A bounded disk cannot hold a filter of all payments, so [crash-49](bugs.md) added filters for as many as fit. [A later entry](storage-deletions.md) has the scrub, and what each deletion rests on.

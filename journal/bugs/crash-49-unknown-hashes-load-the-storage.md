@@ -1,9 +1,13 @@
-# crash-49: each unknown hash costs requests to the object storage
+# crash-49: each unknown hash cost requests to the object storage
 
-**Open.** In [the long run](../soak.md#the-step-in-minute-6), such lookups saturated the storage. The median latency doubled, because the storage shared the nodes' cores, and the producers' disks grew by 120 MiB a minute.
+**Found by** a model, in [the long run](../soak.md#the-step-in-minute-6). Such lookups saturated the storage, and the producers' disks grew by 120 MiB a minute.
 
-**Cause.** A gateway's filter of hashes holds 16.8 million payments by default. Once it has evicted one, a producer must prove that a hash is unknown. That takes a request for each index file in the storage, unless the page is in its cache of 64 MiB.
+**Cause.** A gateway's filter of hashes holds 16.8 million payments by default. Once it has evicted one, a producer must prove that a hash is unknown. That took a request for each index file in the storage, and the uploads queued behind those.
 
-**Options, none built.** A filter for each index file would answer most unknown hashes without a request. It needs a new stored format. A larger `payment_cache_bytes` only delays the onset.
+**Fix.** A producer keeps a Bloom filter of the payment and block hashes of each such file on its own disk, at 2.1 bytes a hash. A query reads one bucket of 64 bytes. The filters are a cache with checksums, built from verified chunks, so the storage gets no new format. They take at most 4 GiB. Beyond that the largest files go without, because each file costs one request whatever its size.
 
-**Test.** `TestKnownIssueUnknownHashCostsStorageRequests` is expected to fail. It covers the producer's part, with an index so small that only the first read of each page is a request.
+No bounded disk can filter every payment, and listings by address have no filter. So while the uploads or their verification are 20 s behind, lookups get 100 index requests a second, and -32005 beyond that.
+
+**Tests.** `TestUnknownHashCostsNoStorageRequest`, `TestLookupsYieldToUploadsThatAreBehind`, `TestKeyFiltersExcludeMostAbsentKeysAndNoPresentOne`.
+
+**Cost.** A quarter of each new index file is read once more.

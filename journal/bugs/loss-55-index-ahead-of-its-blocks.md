@@ -10,3 +10,4 @@ Replacing the others in turn, as the manual allows, loses those blocks. Meanwhil
 **Tests.** `TestReplacedProducerIsNotReadyBeforeTheExpiredBlocksAreUploaded`, `TestProducersShareAFaultyStorage`.
 
 **Limit.** The storage has no conditional write. If two producers add different certificates to one object at the same time, one addition can be lost. That needs a certificate which the scrub has not copied between them during the whole retention, and the payment keeps its finality proof.
+That premise was wrong, and [loss-66](loss-66-replacement-loses-preconfirmation-proofs.md) removed the limit.

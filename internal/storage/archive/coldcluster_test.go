@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -44,10 +45,22 @@ type storageCluster struct {
 	endpoints []archiveapi.Endpoint
 	// height is stored by every producer.
 	height atomic.Uint64
+	// isScrubbed replaces the faults of the bucket with lost objects and changes of its URL.
+	isScrubbed     bool
+	urlChangeCount int
 }
 
 func TestProducersShareAFaultyStorage(t *testing.T) {
 	t.Parallel()
+	runStorageSeeds(t, false)
+}
+
+func TestProducersShareAStorageThatLosesObjectsAndMoves(t *testing.T) {
+	t.Parallel()
+	runStorageSeeds(t, true)
+}
+
+func runStorageSeeds(t *testing.T, isScrubbed bool) {
 	for seed := *firstDiskSeed; seed < *firstDiskSeed+*storageSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -58,6 +71,7 @@ func TestProducersShareAFaultyStorage(t *testing.T) {
 			c := &storageCluster{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), final: newChain(t, sharedStorageHeight+2),
 				bucket: newFaultyBucket(t), producers: make([]atomic.Pointer[testProducer], producerCount),
+				isScrubbed: isScrubbed,
 			}
 			c.run()
 		})
@@ -66,6 +80,10 @@ func TestProducersShareAFaultyStorage(t *testing.T) {
 
 func (c *storageCluster) startProducer(index int, directory string, stored StoredEntries) {
 	options := c.bucket.newOptions(c.final, sharedStorageRetention)
+	if c.isScrubbed {
+		options = c.bucket.newScrubbingOptions(c.t, c.final, sharedStorageRetention)
+		options.storageScrubPause = sharedStorageStepPause
+	}
 	options.Signer, options.ProducerIndex = c.final.Network.Producers[index], uint8(index)
 	options.Directory, options.sealDelay, options.snapshotCheckPeriod = directory, time.Millisecond, 0
 	options.Remote = newClient(c.final, slices.Delete(slices.Clone(c.endpoints), index, index+1)...)
@@ -118,8 +136,53 @@ func (c *storageCluster) run() {
 	require.NoError(c.t, reading.Wait())
 }
 
+func (c *storageCluster) restartProducer(index int) {
+	producer := c.producers[index].Swap(nil)
+	producer.stop()
+	c.startProducer(index, producer.options.Directory, StoredEntries{})
+}
+
+// applyRandomLoss damages what the producers can restore: the objects of retained blocks, and index files.
+func (c *storageCluster) applyRandomLoss() {
+	const maxURLChangeCount = 2
+	number := c.height.Load() - c.random.Uint64N(min(c.height.Load(), sharedStorageRetention))
+	pattern := "blocks/*/" + history.FormatSegmentName(history.Range{First: number, Last: number})
+	switch step := c.random.IntN(10); {
+	case step == 0 && c.urlChangeCount < maxURLChangeCount && c.hasExpiredObjects():
+		c.urlChangeCount++
+		c.bucket = newFaultyBucket(c.t)
+		for index := range c.producers {
+			c.restartProducer(index)
+		}
+		return
+	case step == 1:
+		pattern = "index/*/*.index"
+	case step == 2:
+		pattern = "digests/*/*.digests"
+	}
+	truncates := c.random.IntN(2) == 0
+	for _, path := range c.bucket.findPaths(c.t, pattern) {
+		// A merge may have deleted an index file.
+		if truncates {
+			_ = os.Truncate(path, 100)
+		} else {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+// hasExpiredObjects reports whether the current storage has every expired block. A new disk knows no earlier URL.
+func (c *storageCluster) hasExpiredObjects() bool {
+	producer := c.producers[0].Load()
+	last := producer.getRetentionFloor() - 1
+	return last == 0 || producer.options.Storage.VisitBlocks(c.t.Context(), 1, last, nil,
+		func(*history.SingleBlock) bool { return true }) == nil
+}
+
 func (c *storageCluster) applyRandomSteps() {
-	if c.random.IntN(3) == 0 {
+	if c.isScrubbed {
+		c.applyRandomLoss()
+	} else if c.random.IntN(3) == 0 {
 		faults := []bucketFault{healthyBucket, healthyBucket, downBucket, fullBucket, corruptingBucket}
 		c.bucket.setFault(faults[c.random.IntN(len(faults))])
 	}
@@ -131,10 +194,8 @@ func (c *storageCluster) applyRandomSteps() {
 		case step < 9:
 			require.NoError(c.t, producer.index.FlushAll(c.t.Context()))
 		case step < 12:
-			c.producers[index].Store(nil)
-			producer.stop()
-			c.startProducer(index, producer.options.Directory, StoredEntries{})
-		case step == 12 && c.isEveryProducerReady():
+			c.restartProducer(index)
+		case step == 12 && c.isEveryProducerReady() && (!c.isScrubbed || c.hasExpiredObjects()):
 			c.producers[index].Store(nil)
 			producer.stop()
 			c.startProducer(index, "", StoredEntries{IsReplaced: true})

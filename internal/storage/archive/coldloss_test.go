@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
@@ -299,4 +302,44 @@ func TestReplacementNeedsOnlyThreeOfFourPeersForBlocksPrunedBeforeTheStorage(t *
 	archivetest.WaitUntil(t, func() bool { return replaced.getIndexableCoverage().Covers(1, 30) })
 	_, err := replaced.FindPayment(t.Context(), common.Hash{1}, 30)
 	require.NoError(t, err)
+}
+
+// unreadableBlocksDevice fails each read of a block file while isFailing is set.
+type unreadableBlocksDevice struct{ isFailing atomic.Bool }
+
+func (*unreadableBlocksDevice) WriteAt(file *os.File, data []byte, offset int64) error {
+	return diskio.Disk{}.WriteAt(file, data, offset)
+}
+
+func (*unreadableBlocksDevice) Sync(*os.File) error { return nil }
+
+func (d *unreadableBlocksDevice) CheckRead(file *os.File, _ int64, _ int) error {
+	if d.isFailing.Load() && filepath.Base(filepath.Dir(file.Name())) == datadir.BlocksName {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func TestUnreadableBlockIsDeletedOnlyOnceTheStorageHasIt(t *testing.T) {
+	t.Parallel()
+	final, bucket, device := archivetest.NewChain(t, 30), newFaultyBucket(t), new(unreadableBlocksDevice)
+	stopped := startWithExpiredBlocks(t, final, Options{})
+	stopped.stop()
+	options := bucket.newOptions(final, 5)
+	options.Directory, options.disk = stopped.options.Directory, diskio.Disk{Device: device}
+	producer := restoreProducer(t, final, options, StoredEntries{})
+	device.isFailing.Store(true)
+	_, err := producer.blocks.ReadBlock(1)
+	require.Error(t, err)
+	require.True(t, producer.blocks.GetUnreadableCoverage().Covers(1, 1))
+	device.isFailing.Store(false)
+	require.Error(t, producer.cold.verifyExpiredBlocks(t.Context()))
+	require.EqualValues(t, 1, producer.getIndexFloor())
+
+	peer := openStoppedProducer(t, final, bucket.newOptions(final, 0))
+	for number := uint64(1); number <= 20; number++ {
+		require.NoError(t, peer.cold.ensureStored(t.Context(), number, true))
+	}
+	require.NoError(t, producer.cold.verifyExpiredBlocks(t.Context()))
+	require.EqualValues(t, 21, producer.getIndexFloor())
 }

@@ -166,6 +166,11 @@ func (c *coldHistory) scrubBlock(ctx context.Context, number uint64) (byteCount 
 		}
 		return own.ByteCount, err
 	}
+	return c.scrubObject(ctx, number)
+}
+
+// scrubObject is scrubBlock without the local disk's copy.
+func (c *coldHistory) scrubObject(ctx context.Context, number uint64) (byteCount int64, _ error) {
 	block, err := c.storage.ReadBlock(ctx, number, c.verifier)
 	if err == nil {
 		byteCount = int64(len(block.Contents))

@@ -139,7 +139,8 @@ func (c *coldHistory) checkOlderBlocks(ctx context.Context) error {
 
 func (c *coldHistory) listUnverifiedBlocks(floor uint64) history.Coverage {
 	verified := c.verified.get().Subtract(c.amended.list())
-	return c.blocks.GetCoverage().Intersect(history.Coverage{{Last: floor - 1}}).Subtract(verified)
+	// An unreadable block may be intact, and the only copy.
+	return c.blocks.GetKeptCoverage().Intersect(history.Coverage{{Last: floor - 1}}).Subtract(verified)
 }
 
 func (c *coldHistory) verifyExpiredBlocks(ctx context.Context) error {
@@ -173,6 +174,14 @@ func (c *coldHistory) limitToVerified(floor uint64) uint64 {
 // succeeds only after a read of the whole object. Otherwise a read of its proofs or an upload suffices.
 func (c *coldHistory) ensureStored(ctx context.Context, number uint64, readsBack bool) (err error) {
 	revision := c.amended.getRevision(number)
+	if readsBack && c.blocks.GetUnreadableCoverage().Covers(number, number) {
+		// Its file may go once the storage has the block from an earlier upload or from a peer.
+		if _, err := c.scrubObject(ctx, number); err != nil {
+			return err
+		}
+		c.amended.remove(number, revision)
+		return nil
+	}
 	for range maxUploadAttempts {
 		err = c.compareAndUpload(ctx, number, readsBack)
 		if !errors.Is(err, coldstore.ErrChanged) {

@@ -80,10 +80,15 @@ func (r *Replica) findSharedPosition(after chain.Position) chain.Position {
 
 // GetReachableFinalHeight returns the final height up to which downloaded blocks can advance the view.
 func (r *Replica) GetReachableFinalHeight() uint64 {
-	if r.accounts == nil {
+	switch {
+	case r.accounts != nil:
+		return r.accounts.GetFinal().Block
+	case r.tree.Get(r.known.Final.Hash) != nil:
+		// The tree holds every block up to it, as when a solo chain becomes final at once.
+		return r.tree.Final().Block
+	default:
 		return r.known.Final.Block
 	}
-	return r.accounts.GetFinal().Block
 }
 
 // GetFinalTarget returns the seal that the AccountReader must finalize next: the one that the view waits for, or else

@@ -13,7 +13,7 @@ import (
 const (
 	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake. It need not rise for a new
 	// field or a new type, if a node that ignores it stays correct.
-	FormatVersion = 18
+	FormatVersion = 19
 	// MinFormatVersion is the oldest version that this release speaks. It is the previous release's FormatVersion,
 	// but never below 18, the first that tolerates unknown fields.
 	MinFormatVersion = 18

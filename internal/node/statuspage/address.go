@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,41 +25,18 @@ type Account struct {
 	// Node is the node that answered.
 	Node        string `json:"node"`
 	FinalHeight uint64 `json:"finalHeight"`
-	// Balance is decimal, because a JavaScript number cannot hold it.
+	// Balance is that of the native asset. It is decimal, because a JavaScript number cannot hold it.
 	Balance string `json:"balance"`
-	Nonce   uint64 `json:"nonce"`
+	// AssetBalances holds the first maxAssetBalanceCount of the AssetBalanceCount other balances that are not 0.
+	AssetBalances     []AssetBalance `json:"assetBalances,omitempty"`
+	AssetBalanceCount int            `json:"assetBalanceCount"`
+	Nonce             uint64         `json:"nonce"`
+	IsFrozen          bool           `json:"isFrozen"`
 	// Payments are the newest ones, newest first. HistoryError says why they are missing.
-	Payments     []*PaymentDetails `json:"payments"`
-	HistoryError string            `json:"historyError,omitempty"`
-}
-
-// PaymentDetails says who has paid what to whom.
-type PaymentDetails struct {
-	Hash common.Hash `json:"hash"`
-	// Timestamp is that of the payment's block, in Unix seconds, or 0 until the block is sealed.
-	Timestamp uint64     `json:"timestamp"`
-	Transfers []Transfer `json:"transfers"`
-}
-
-// Transfer has addresses with their checksums, and a decimal value.
-type Transfer struct {
-	From  string `json:"from"`
-	To    string `json:"to"`
-	Value string `json:"value"`
-}
-
-// describePayment returns nil unless record has the payment.
-func describePayment(record *chainview.PaymentRecord) *PaymentDetails {
-	payment := cmp.Or(record.Payment, record.Unplaced)
-	if payment == nil {
-		return nil
-	}
-	details := &PaymentDetails{Hash: payment.Hash, Timestamp: record.BlockTime}
-	for _, transfer := range payment.Transfers() {
-		details.Transfers = append(details.Transfers,
-			Transfer{From: transfer.From.Hex(), To: transfer.To.Hex(), Value: transfer.Value.Dec()})
-	}
-	return details
+	Payments         []*PaymentDetails `json:"payments"`
+	HistoryError     string            `json:"historyError,omitempty"`
+	HasOlderPayments bool              `json:"hasOlderPayments"`
+	Assets           Assets            `json:"assets"`
 }
 
 func (s *server) newAddressHandler(find func(context.Context, common.Address) (*Account, error)) http.HandlerFunc {
@@ -96,17 +72,28 @@ func (s *server) findLocalAccount(ctx context.Context, address common.Address) (
 	account := &Account{
 		Node: s.Node.String(), FinalHeight: view.Final.Block, Balance: state.Balance.Dec(), Nonce: state.Nonce,
 	}
+	ledger := newLedgerReader(backend, view.GetFinalSchedule(s.Genesis), view.Final, view.Final)
+	account.IsFrozen = ledger.isFrozen(address)
+	account.AssetBalances, account.AssetBalanceCount = ledger.listAssetBalances(ctx, address)
+	if ledger.err != nil {
+		return nil, ledger.err
+	}
 	account.Payments, err = listRecentPayments(ctx, backend, address, chain.Slot{Block: view.Final.Block + 1})
 	if err != nil {
 		account.HistoryError = err.Error()
 	}
+	if len(account.Payments) > recentPaymentCount {
+		account.Payments, account.HasOlderPayments = account.Payments[:recentPaymentCount], true
+	}
+	account.Assets = ledger.describeAssets(account.AssetBalances, account.Payments...)
 	return account, nil
 }
 
+// listRecentPayments returns up to recentPaymentCount+1 payments. The last one shows that there are older ones.
 func listRecentPayments(
 	ctx context.Context, backend chainview.Backend, address common.Address, end chain.Slot,
 ) ([]*PaymentDetails, error) {
-	start, err := backend.FindPageStart(ctx, address, end, recentPaymentCount)
+	start, err := backend.FindPageStart(ctx, address, end, recentPaymentCount+1)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +101,7 @@ func listRecentPayments(
 		// The address has no retained payment. A listing from the genesis fails if it has pruned ones.
 		start = new(chain.Slot)
 	}
-	records, err := backend.ListPayments(ctx, address, *start, recentPaymentCount)
+	records, err := backend.ListPayments(ctx, address, *start, recentPaymentCount+1)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +123,11 @@ func (s *server) findAccount(ctx context.Context, address common.Address) (*Acco
 		if err == nil {
 			return account, nil
 		}
-		lastError = fmt.Errorf("%s: %w", node.Name, err)
+		if errors.Is(err, errUnauthorized) {
+			lastError = err
+		} else if !errors.Is(lastError, errUnauthorized) {
+			lastError = fmt.Errorf("%s: %w", node.Name, err)
+		}
 	}
 	return nil, lastError
 }

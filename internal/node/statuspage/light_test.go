@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -37,6 +38,10 @@ func (b voidedPaymentBackend) GetAccount(common.Address, chain.Position) (chainv
 		return chainview.Account{}, chainview.ErrPruned
 	}
 	return chainview.Account{Nonce: 1}, nil
+}
+
+func (voidedPaymentBackend) GetRecord(effects.Key, chain.Position) (effects.Record, error) {
+	return effects.Record{}, nil
 }
 
 func (voidedPaymentBackend) FindPageStart(context.Context, common.Address, chain.Slot, int) (*chain.Slot, error) {

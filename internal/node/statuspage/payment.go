@@ -33,6 +33,7 @@ type Payment struct {
 	Reason string `json:"reason,omitempty"`
 	// Details is nil unless the node holds the payment.
 	Details *PaymentDetails `json:"details,omitempty"`
+	Assets  Assets          `json:"assets,omitzero"`
 	// FinalHeight and HasQuorum describe the node's view, as in chainview.PaymentRecord.
 	FinalHeight uint64 `json:"finalHeight"`
 	HasQuorum   bool   `json:"hasQuorum"`
@@ -90,6 +91,11 @@ func (s *server) findLocalPayment(ctx context.Context, hash common.Hash) (*Payme
 	}
 	payment := &Payment{Node: s.Node.String(), Status: record.Status, Reason: record.Reason, FinalHeight: record.FinalHeight, HasQuorum: record.HasQuorum}
 	payment.Details = describePayment(&record)
+	if payment.Details != nil {
+		view, _ := backend.GetView()
+		ledger := newLedgerReader(backend, view.GetSchedule(s.Genesis), view.Head(), view.Sealed())
+		payment.Assets = ledger.describeAssets(nil, payment.Details)
+	}
 	if record.Payment != nil {
 		payment.Slot = new(Slot(record.Slot))
 	}
@@ -127,20 +133,23 @@ func (s *server) findPayment(ctx context.Context, hash common.Hash) (*Payment, e
 		err     error
 	}
 	var merged *Payment
-	var firstError error
+	var firstError, tokenError error
 	answers := make(chan answer, len(nodes))
 	for _, round := range [][]*Node{nodes[:1], nodes[1:]} {
 		for _, node := range round {
 			go func() {
 				payment, err := s.askForPayment(ctx, node, hash)
-				if err != nil {
+				if err != nil && !errors.Is(err, errUnauthorized) {
 					err = fmt.Errorf("%s: %w", node.Name, err)
 				}
 				answers <- answer{payment, err}
 			}()
 		}
 		for range round {
-			if next := <-answers; next.err != nil {
+			next := <-answers
+			if errors.Is(next.err, errUnauthorized) {
+				tokenError = next.err
+			} else if next.err != nil {
 				firstError = cmp.Or(firstError, next.err)
 			} else if merged = mergePayments(merged, next.payment); merged.isConclusive() {
 				return merged, nil
@@ -148,6 +157,8 @@ func (s *server) findPayment(ctx context.Context, hash common.Hash) (*Payment, e
 		}
 	}
 	switch {
+	case merged == nil && tokenError != nil:
+		return nil, tokenError
 	case merged == nil:
 		return nil, fmt.Errorf("%d nodes were asked and none could answer; %w", len(nodes), firstError)
 	case !merged.HasQuorum && (merged.Status == chainview.StatusUnknown || merged.Status == chainview.StatusAccepted):

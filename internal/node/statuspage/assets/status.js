@@ -34,7 +34,7 @@ async function fetchJSON(path, timeoutMilliseconds, headers) {
     throw new Error(`${new URL(sourceURLs[0], location.href).host} does not answer`);
   });
   const body = await response.json().catch(() => undefined);
-  if (!response.ok || !body) throw new Error(body?.error ?? `HTTP status ${response.status}`);
+  if (!response.ok || !body) throw new Error(body?.error ?? `HTTP status ${response.status}`, { cause: response.status });
   return body;
 }
 

@@ -74,19 +74,43 @@ export interface Payment {
   voided?: Slot[];
   reason?: string;
   details?: PaymentDetails;
+  assets?: Assets;
 }
 
 export interface PaymentDetails {
   hash: string;
   timestamp: number;
-  transfers: { from: string; to: string; value: string }[];
+  block?: number;
+  sender: string;
+  transfers: Transfer[] | null;
+  events?: PaymentEvent[];
 }
+
+export interface Transfer {
+  from: string;
+  to: string;
+  value: string;
+  asset?: string;
+}
+
+export interface PaymentEvent {
+  name: string;
+  asset?: string;
+  arguments: Record<string, string>;
+}
+
+export type Assets = Record<string, { symbol: string; decimals: number }>;
 
 export interface Account {
   node: string;
   finalHeight: number;
   balance: string;
+  assetBalances?: { asset: string; value: string }[];
+  assetBalanceCount: number;
   nonce: number;
+  isFrozen: boolean;
+  hasOlderPayments: boolean;
+  assets?: Assets | null;
   payments: PaymentDetails[] | null;
   historyError?: string;
 }

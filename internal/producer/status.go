@@ -32,7 +32,9 @@ type Status struct {
 	NeedsDiskConfirmation bool
 	IsFit                 bool
 	// Impairment says why no vote of this producer can reach a peer, or is empty.
-	Impairment             string
+	Impairment string
+	// RefusalReason says why the producer refuses every payment in its turns, or is empty.
+	RefusalReason          string
 	State                  rotation.State
 	Head, Committed, Final chain.Position
 	// SealedHeight is the newest sealed block in the chain of Head, and SealAge the time since its seal.
@@ -60,6 +62,7 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 		UnresolvedBatchCount: m.storage.abandonedCount - m.environment.GetResubmittedCount(),
 		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.Gate.VerdictCounts(),
 		Impairment: m.describeImpairment(now), IsFit: m.rotation.Ranker.GetFitness() == wire.FitnessFit,
+		RefusalReason: m.describeRefusal(),
 	}
 }
 
@@ -81,6 +84,13 @@ func (m *Machine) describeImpairment(now monotime.Time) string {
 	default:
 		return ""
 	}
+}
+
+func (m *Machine) describeRefusal() string {
+	if m.isArchiveBehind() {
+		return "it has yet to store the final blocks, so its disk may be full or too slow"
+	}
+	return m.getOverloadReason()
 }
 
 // GetWork returns what the producer's ledger has done since the start.

@@ -170,7 +170,11 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 func (b *backend) DescribeStaleView() error {
 	view, _ := b.GetView()
 	reason, advice := "no leading producer has answered recently", "try another node"
-	if freshness := b.GetFreshness(); freshness.Provisional && b.lacksFinalBlocks() {
+	freshness := b.GetFreshness()
+	if freshness.Final {
+		// The view has become fresh since the caller's check, or a barrier is late.
+		reason, advice = "the leader has not confirmed it in time", "try again"
+	} else if freshness.Provisional && b.lacksFinalBlocks() {
 		reason = "this node lacks blocks that are final"
 	} else if freshness.Provisional {
 		reason, advice = "a producer is sealing without a quorum", "/provisional serves blocks that are sealed but not final"

@@ -2,6 +2,7 @@ package gatewayloop
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -69,8 +70,35 @@ func (b *backend) waitUntilServing(ctx context.Context, hasProducerLink func() b
 type monitoredBackend struct{ *backend }
 
 func (m monitoredBackend) GetFreshness() chainview.Freshness {
-	if !m.isListening.Load() || m.server.Load().GetReplicaLevel() < jsonrpc.LevelFresh {
+	freshness := m.backend.GetFreshness()
+	if m.describeOutage(freshness) != "" {
 		return chainview.Freshness{}
 	}
-	return m.backend.GetFreshness()
+	return freshness
+}
+
+// DescribeOutage implements monitoring.OutageDescriber.
+func (m monitoredBackend) DescribeOutage() string { return m.describeOutage(m.backend.GetFreshness()) }
+
+// describeOutage returns why the node does not serve what a view with freshness would allow, or "".
+func (m monitoredBackend) describeOutage(freshness chainview.Freshness) string {
+	switch {
+	case !freshness.Provisional:
+		return ""
+	case !m.isListening.Load():
+		return "the public port is not open yet"
+	}
+	level := m.server.Load().GetReplicaLevel()
+	if level == jsonrpc.LevelCutOff || freshness.Final && level < jsonrpc.LevelFresh {
+		return "this light gateway reaches no replica with a current view"
+	}
+	return ""
+}
+
+// DescribeStaleView implements shell.ChainSource.
+func (m monitoredBackend) DescribeStaleView() error {
+	if reason := m.DescribeOutage(); reason != "" {
+		return fmt.Errorf("%w: %s", chainview.ErrUnavailable, reason)
+	}
+	return m.backend.DescribeStaleView()
 }

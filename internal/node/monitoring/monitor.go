@@ -56,6 +56,12 @@ type Chain interface {
 	GetFreshness() chainview.Freshness
 }
 
+// OutageDescriber is a Chain whose freshness depends on more than its view.
+type OutageDescriber interface {
+	// DescribeOutage returns what reduces the freshness below that of the view, or "".
+	DescribeOutage() string
+}
+
 // Archive is the part of archive.Store that does not block.
 type Archive interface {
 	DurableHeight() uint64
@@ -94,6 +100,7 @@ type Monitor struct {
 	blocks    *blockObserver
 	voids     voidObserver
 	latencies latencyRecorder
+	admission admissionObserver
 }
 
 // New returns the monitor of a starting node.

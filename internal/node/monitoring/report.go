@@ -37,6 +37,7 @@ type ProducerReport struct {
 	Role                  string            `json:"role"`
 	IsVoter               bool              `json:"isVoter"`
 	Impairment            string            `json:"impairment,omitempty"`
+	RefusalReason         string            `json:"refusalReason,omitempty"`
 	NeedsRecovery         bool              `json:"needsRecovery"`
 	NeedsDiskConfirmation bool              `json:"needsDiskConfirmation"`
 	IsLogHealthy          bool              `json:"isLogHealthy"`
@@ -84,6 +85,8 @@ type GatewayReport struct {
 	Leader             string                `json:"leader,omitempty"`
 	LeaderProgressAge  float64               `json:"leaderProgressAge"`
 	BrokerProgressAges []float64             `json:"brokerProgressAges,omitempty"`
+	// OutageReason is set if the node serves less than its view would allow. It says what else is missing.
+	OutageReason string `json:"outageReason,omitempty"`
 	// IsLight is set on a light gateway, which answers no lookups.
 	IsLight bool `json:"isLight,omitempty"`
 	// FreshnessBound is the age of progress at which a breaker opens.
@@ -163,6 +166,7 @@ func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.
 		Generation: chain.GetGeneration(status.State.Promised), Epoch: chain.GetEpochInGeneration(status.State.Promised),
 		SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
 		VerdictCounts: map[string]uint64{}, UnresolvedCount: status.UnresolvedBatchCount, status: status,
+		RefusalReason: status.RefusalReason,
 	}
 	if archive := m.archive.Load(); archive != nil {
 		report.ArchiveLag = status.Final.Block - min(status.Final.Block, (*archive).DurableHeight())
@@ -185,6 +189,9 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 		IsFinalFresh: freshness.Final, IsProvisionalFresh: freshness.Provisional, IsPreconfirming: freshness.Preconfirming,
 		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: latencies, LatencyMaxima: latencyMaxima, status: status,
 		IsLight: status.IsLight,
+	}
+	if describer, isDescriber := source.(OutageDescriber); isDescriber {
+		report.OutageReason = describer.DescribeOutage()
 	}
 	if view, _ := source.GetView(); view != nil {
 		final, newest := view.GetFinalSchedule(m.options.Genesis), view.GetSchedule(m.options.Genesis)

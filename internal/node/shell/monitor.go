@@ -102,7 +102,7 @@ func (m *Monitor) checkPreconfirming() error {
 	if backend := m.Backend.Load(); backend == nil || !backend.GetFreshness().Preconfirming {
 		return errors.New("the node serves no preconfirmations")
 	}
-	return nil
+	return m.Observer.CheckAdmission()
 }
 
 func newCheckHandler(check func() error) http.HandlerFunc {
@@ -139,19 +139,27 @@ func (p *Process) startMonitor() error {
 	if p.ID.Role == wire.RoleGateway {
 		p.watchStarvation()
 	}
+	if p.ID.Role.ServesWallets() {
+		p.RunTask(func() {
+			m.Observer.WatchAdmission(p.Context, func(ctx context.Context, leader wire.NodeID) string {
+				return statuspage.FetchRefusalReason(ctx, p.StatusEndpoints[leader.String()])
+			})
+		})
+	}
 	p.Registry.MustRegister(m.Observer)
 	prometheus.WrapRegistererWithPrefix("zanzibar_", p.Registry).MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	public := http.NewServeMux()
 	statuspage.Register(public, statuspage.Options{
-		Node:        p.ID,
-		Genesis:     p.Genesis,
-		Endpoints:   p.StatusEndpoints,
-		BuildReport: m.Observer.BuildReport,
-		GetBackend:  m.getBackend,
-		IsLight:     p.IsLightGateway(),
-		Verifier:    p.TokenVerifier,
+		Node:             p.ID,
+		Genesis:          p.Genesis,
+		Endpoints:        p.StatusEndpoints,
+		BuildReport:      m.Observer.BuildReport,
+		GetBackend:       m.getBackend,
+		GetRefusalReason: m.Observer.GetRefusalReason,
+		IsLight:          p.IsLightGateway(),
+		Verifier:         p.TokenVerifier,
 	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{}))
 	public.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })

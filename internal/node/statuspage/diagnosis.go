@@ -28,6 +28,9 @@ const (
 // stateBackfilling is that of a producer that votes, and lacks older blocks.
 const stateBackfilling = "backfilling"
 
+// stateRefusing is that of a producer that votes, and refuses every payment in its turns.
+const stateRefusing = "refusing"
+
 // stateNotReady is that of a node that fails /readyz and is otherwise healthy.
 const stateNotReady = "not ready"
 
@@ -66,6 +69,8 @@ func (c *Cluster) diagnose() {
 	leader := c.findLeader()
 	if leader != nil {
 		c.Leader = leader.Name
+	} else {
+		c.Leader = c.findProvenLeader()
 	}
 	c.Findings = c.listFindings()
 	c.Severity, c.Summary = c.summarize(leader != nil && leader.Report.Producer.Role == rotation.RoleSolo.String())
@@ -86,6 +91,20 @@ func (c *Cluster) findLeader() *Node {
 		return cmp.Or(cmp.Compare(min(first.getService(), serviceFinal), min(second.getService(), serviceFinal)),
 			cmp.Compare(first.Report.Producer.Generation, second.Report.Producer.Generation), cmp.Compare(first.Report.Producer.Epoch, second.Report.Producer.Epoch))
 	})
+}
+
+// findProvenLeader returns the leader in the freshest view that a quorum vouches for, or "". During a handover,
+// each producer may report before or after its turn.
+func (c *Cluster) findProvenLeader() string {
+	viewers := slices.DeleteFunc(c.ListNodes(), func(node *Node) bool {
+		return node.getService() < serviceFinal || node.getView().Leader == ""
+	})
+	if len(viewers) == 0 {
+		return ""
+	}
+	return slices.MinFunc(viewers, func(first, second *Node) int {
+		return cmp.Compare(first.getView().LeaderProgressAge, second.getView().LeaderProgressAge)
+	}).getView().Leader
 }
 
 // diagnose handles the states that all roles share, and leaves the rest to diagnoseRole.
@@ -146,6 +165,9 @@ func (c *Cluster) diagnoseGateway(view *monitoring.GatewayReport, areBrokersServ
 }
 
 func diagnoseStaleView(view *monitoring.GatewayReport) Diagnosis {
+	if view.OutageReason != "" {
+		return Diagnosis{SeverityCritical, "stale", "A leader answers, but " + view.OutageReason + "."}
+	}
 	return Diagnosis{SeverityCritical, "stale", fmt.Sprintf("No proof from a leader for %.1f s.", view.LeaderProgressAge)}
 }
 
@@ -170,6 +192,8 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 		return diagnoseStaleView(report.Gateway)
 	case producer.Impairment != "":
 		return Diagnosis{SeverityWarning, "impaired", "Cannot vote: " + producer.Impairment + "."}
+	case producer.RefusalReason != "":
+		return Diagnosis{SeverityCritical, stateRefusing, "Refuses payments in its turns: " + producer.RefusalReason + "."}
 	case producer.MissingBlockCount > 0:
 		return Diagnosis{SeverityWarning, stateBackfilling,
 			fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}

@@ -26,8 +26,9 @@ const (
 	// reportTimeout bounds the wait for another node's report.
 	reportTimeout = 700 * time.Millisecond
 	// cacheDuration bounds the requests that any number of open pages cause.
-	cacheDuration    = 500 * time.Millisecond
-	maxResponseBytes = 1 << 20
+	cacheDuration = 500 * time.Millisecond
+	// maxResponseBytes holds an Account with payments whose effects have effects.MaxEncodedBytes.
+	maxResponseBytes = 16 << 20
 )
 
 //go:embed assets/index.html assets/status.css assets/*.js
@@ -50,6 +51,8 @@ type Options struct {
 	Verifier *access.Verifier
 	// GetBackend returns the node's chain. It fails on a broker.
 	GetBackend func() (chainview.Backend, error)
+	// GetRefusalReason is that method of monitoring.Monitor.
+	GetRefusalReason func() string
 	// IsLight is set on a light gateway.
 	IsLight bool
 }
@@ -73,6 +76,9 @@ func Register(mux *http.ServeMux, options Options) {
 	})
 	mux.HandleFunc("GET "+nodePath, func(writer http.ResponseWriter, request *http.Request) {
 		s.writeJSON(writer, request, http.StatusOK, s.BuildReport())
+	})
+	mux.HandleFunc("GET "+admissionPath, func(writer http.ResponseWriter, request *http.Request) {
+		s.writeJSON(writer, request, http.StatusOK, admission{RefusalReason: s.GetRefusalReason()})
 	})
 	mux.HandleFunc("GET /status/cluster", func(writer http.ResponseWriter, request *http.Request) {
 		s.writeJSON(writer, request, http.StatusOK, s.getCluster())

@@ -75,6 +75,13 @@ func (c *Cluster) listFindings() (findings []string) {
 	return findings
 }
 
+func (c *Cluster) isLeaderRefusing() bool {
+	return slices.ContainsFunc(c.Producers, func(node *Node) bool {
+		return node.Name == c.Leader && node.Report != nil && node.Report.Producer != nil &&
+			node.Report.Producer.RefusalReason != ""
+	})
+}
+
 // summarize returns the worst that is true for clients. Wallets use the gateways, so a service that only
 // the producers offer counts as lost. c.Findings must be set.
 func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
@@ -101,6 +108,8 @@ func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
 			return SeverityCritical, summary + ", and no gateway accepts payments"
 		}
 		return SeverityCritical, "Payments are refused, except at /provisional. " + summary
+	case c.isLeaderRefusing():
+		return SeverityCritical, "Payments are refused by the leader, " + c.Leader + "; blocks are on schedule"
 	case bestOfGateways <= serviceStale:
 		return SeverityCritical, "No gateway accepts payments, only producers do; blocks are on schedule"
 	case bestOfGateways == serviceProvisional:

@@ -109,3 +109,13 @@ func TestGapCoversHeightsThatNoNodeSaw(t *testing.T) {
 		assert.InDelta(t, 6, gaps[0].Seconds, 0.001)
 	}
 }
+
+func TestHandoverBetweenTheReportsHasALeader(t *testing.T) {
+	nodes := newHealthyNodes()
+	nodes[wire.Producer(1)].Report.Producer.Role = "follower"
+	nodes[wire.Gateway(2)].Report.Gateway.Leader = "producer-2"
+	assert.Equal(t, "producer-2", nodes.buildCluster().Leader)
+
+	nodes[wire.Gateway(2)].Report.Gateway = &monitoring.GatewayReport{Leader: "producer-2"}
+	assert.Empty(t, nodes.buildCluster().Leader, "a stale view proves no leader")
+}

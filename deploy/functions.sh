@@ -1,10 +1,17 @@
 # shellcheck shell=bash
 # Bash functions for docs/deployment.md and docs/operations.md. Source this file in the directory that holds
-# zanzibar, cluster/ and nodes.txt, whose lines are NAME HOST. They assume the defaults of `service` and `ports`.
+# zanzibar, cluster/ and nodes.txt, whose lines are NAME HOST. They need the defaults of `service`.
 
 # get_host NAME
 get_host() {
 	awk -v name="$1" '$1 == name { print $2; found = 1 } END { exit !found }' nodes.txt || { echo "$1 is not in nodes.txt" >&2; return 1; }
+}
+
+# get_port NAME FIELD DEFAULT prints the port of a field such as metrics_listen in the workstation's node.toml.
+get_port() {
+	local port
+	port=$(sed -nE "s/^[^#]*\\b$2[\"']?[[:space:]]*=[[:space:]]*[\"']+[^\"']*:([0-9]+)[\"'].*/\\1/p" "cluster/nodes/$1/node.toml" 2>/dev/null)
+	echo "${port:-$3}"
 }
 
 # get_url NAME PORT
@@ -15,13 +22,16 @@ get_url() {
 	echo "http://$host:$2"
 }
 
+# get_metrics_url NAME
+get_metrics_url() { get_url "$1" "$(get_port "$1" metrics_listen 7601)"; }
+
 # list_nodes [ROLE]
 list_nodes() { awk -v role="${1-}" 'role == "" || index($1, role) == 1 { print $1 }' nodes.txt; }
 
 # list_urls ROLE prints the URLs of the public API, separated by commas.
 list_urls() {
 	local name
-	for name in $(list_nodes "$1"); do get_url "$name" 8545; done | paste -sd,
+	for name in $(list_nodes "$1"); do get_url "$name" "$(get_port "$name" rpc_listen 8545)"; done | paste -sd,
 }
 
 # run_on_node NAME COMMAND
@@ -31,15 +41,28 @@ run_on_node() {
 	host=$(get_host "$1") && ssh "$host" "$2"
 }
 
-# wait_until_ready NAME [TIMEOUT_SECONDS] prints the reason, and fails, if the node is not ready in time.
+# fetch_readiness NAME URL prints ok, or why the node at the metrics port URL is not ready or not NAME.
+fetch_readiness() {
+	local answer
+	answer=$(curl -sS --max-time 2 "$2/readyz" 2>&1)
+	if [[ $answer == ok && $(curl -s --max-time 2 "$2/status/node") =~ ^\{\"name\":\"([^\"]*) && ${BASH_REMATCH[1]} != "$1" ]]; then
+		answer="$2 answers as ${BASH_REMATCH[1]}"
+	fi
+	echo "$answer"
+}
+
+# wait_until_ready NAME [TIMEOUT_SECONDS] prints the reason every 15 s, and fails, if the node is not ready in time.
 wait_until_ready() {
 	local url answer timeout_seconds=${2-600}
-	local deadline=$((SECONDS + timeout_seconds))
-	url=$(get_url "$1" 7601) || return
-	until answer=$(curl -sS --max-time 2 "$url/readyz" 2>&1) && [[ $answer == ok ]]; do
+	local deadline=$((SECONDS + timeout_seconds)) report_time=$((SECONDS + 15))
+	url=$(get_metrics_url "$1") || return
+	until answer=$(fetch_readiness "$1" "$url") && [[ $answer == ok ]]; do
 		if ((SECONDS >= deadline)); then
 			echo "$1 is not ready after $timeout_seconds s: $answer" >&2
 			return 1
+		elif ((SECONDS >= report_time)); then
+			echo "waiting for $1, whose log is in journalctl -u zanzibar-$1: $answer" >&2
+			report_time=$((SECONDS + 15))
 		fi
 		sleep 1
 	done
@@ -49,7 +72,7 @@ wait_until_ready() {
 # wait_for_history NAME waits until a producer is ready and holds all the blocks that it retains, their proofs, and the pruned index.
 wait_for_history() {
 	local url block_count
-	url=$(get_url "$1" 7601) && wait_until_ready "$1" || return
+	url=$(get_metrics_url "$1") && wait_until_ready "$1" || return
 	while block_count=$(curl -fsS --max-time 2 "$url/metrics" | awk '$1 == "zanzibar_producer_missing_blocks" { printf "%d", $2 }'); [[ $block_count != 0 ]]; do
 		[[ $block_count ]] || { echo "$1 does not report zanzibar_producer_missing_blocks" >&2; return 1; }
 		echo "$1 lacks $block_count blocks"
@@ -64,24 +87,74 @@ format_receive_command() {
 	checksum=$(cksum <"$1") && echo "cat > $2 && cksum < $2 | grep -qx \"$checksum\""
 }
 
-# stage_program NAME copies the program beside the installed one, and fails unless it runs there.
-stage_program() {
-	local receive staged=/usr/local/bin/zanzibar-$1.new
-	receive=$(format_receive_command zanzibar zanzibar.new) &&
-		run_on_node "$1" "$receive && sudo install zanzibar.new $staged && rm zanzibar.new && $staged --version | grep -q zanzibar" <zanzibar
+# copy_program NAME puts the program beside the installed one, and fails unless it runs there. It sets is_program_new
+# unless the two are equal. An equal one is only linked, which needs no free space.
+copy_program() {
+	local receive checksum output unit=cluster/nodes/$1/zanzibar-$1.service
+	local installed=/usr/local/bin/zanzibar staged=/usr/local/bin/zanzibar-$1.new
+	if [[ -e $unit && $(grep -cEx "User=zanzibar|ExecStart=$installed \w+ --config /var/lib/zanzibar/$1/node.toml.*" "$unit") != 2 ]]; then
+		echo "$unit has another user, program or directory than the defaults, which these functions need" >&2
+		return 1
+	fi
+	receive=$(format_receive_command zanzibar zanzibar.new) && checksum=$(sha256sum <zanzibar) &&
+		output=$(run_on_node "$1" "sudo rm -f $staged &&
+			if [ -e $installed ] && sha256sum < $installed | grep -qx '$checksum'; then sudo ln $installed $staged && echo equal
+			else $receive && sudo install zanzibar.new $staged && rm zanzibar.new; fi &&
+			$staged --version | grep -q zanzibar" <zanzibar) || return
+	[[ $output == *equal ]] || is_program_new=1
 }
 
-# install_staged_program NAME
-install_staged_program() { run_on_node "$1" "sudo mv /usr/local/bin/zanzibar-$1.new /usr/local/bin/zanzibar" </dev/null; }
+# check_staged_configuration NAME fails unless the staged program, on the node's machine, accepts the workstation's
+# node.toml and token keys. They join links to the installed bundle in memory, so this changes nothing on the disk.
+# A release without check-configuration loads a configuration before it refuses the command of another role.
+check_staged_configuration() {
+	local files=(node.toml) staged=/usr/local/bin/zanzibar-$1.new other_role=broker
+	[[ ! -e cluster/nodes/$1/token-keys.pem ]] || files+=(token-keys.pem)
+	[[ $1 != broker-* ]] || other_role=gateway
+	tar -ch -C "cluster/nodes/$1" "${files[@]}" | run_on_node "$1" "sudo -u zanzibar sh -c '
+		set -e; umask 077; directory=\$(mktemp -d -p /dev/shm); trap \"rm -r \$directory\" EXIT
+		ln -sr /var/lib/zanzibar/* \$directory; directory=\$directory/$1; rm \$directory; mkdir \$directory
+		ln -sr /var/lib/zanzibar/$1/* \$directory; (cd \$directory && rm -f ${files[*]} && tar -x)
+		if $staged --help | grep -q check-configuration; then $staged check-configuration --config \$directory/node.toml > /dev/null
+		else ! $staged $other_role --config \$directory/node.toml 2>&1 | grep -v \"configures $1; run it with\" >&2; fi'" ||
+		{ echo "$1 would not start with cluster/nodes/$1/node.toml" >&2; return 1; }
+}
 
-# install_program NAME
-install_program() { stage_program "$1" && install_staged_program "$1"; }
+# stage_program NAME copies the program, and fails unless it would start the node. It changes nothing that runs.
+stage_program() { copy_program "$1" && check_staged_configuration "$1"; }
+
+# install_staged_program NAME
+install_staged_program() {
+	local installed=/usr/local/bin/zanzibar staged=/usr/local/bin/zanzibar-$1.new
+	run_on_node "$1" "if [ $staged -ef $installed ]; then sudo rm $staged; else sudo mv $staged $installed; fi" </dev/null
+}
+
+# install_program NAME refuses a program that cannot join the cluster if a node of that machine would restart with it.
+install_program() {
+	local is_program_new=
+	copy_program "$1" || return
+	if [[ $is_program_new ]] && run_on_node "$1" "systemctl is-active --quiet 'zanzibar-*'" </dev/null &>/dev/null; then
+		./zanzibar check-upgrade --dir cluster >/dev/null || return
+	fi
+	install_staged_program "$1"
+}
+
+# overwrite_file NAME FILE is install_file for a full disk. It writes into the blocks that the installed file has.
+overwrite_file() {
+	local checksum
+	checksum=$(cksum <"cluster/nodes/$1/$2") &&
+		run_on_node "$1" "sudo -u zanzibar sh -c 'cd /var/lib/zanzibar/$1 && rm -f $2.new && text=\$(cat; echo .) &&
+			printf %s \"\${text%.}\" | cksum | grep -qx \"$checksum\" && [ ${checksum#* } -le \$((\$(stat -c \"%b * %B\" $2))) ] &&
+			printf %s \"\${text%.}\" | dd of=$2 conv=notrunc bs=1M iflag=fullblock status=none && truncate -s ${checksum#* } $2 && sync $2'" <"cluster/nodes/$1/$2" &&
+		echo "$1 has no room for a second $2, so it is overwritten in place" >&2
+}
 
 # install_file NAME FILE replaces one file of an installed bundle with the workstation's copy.
 install_file() {
 	local receive
-	receive=$(format_receive_command "cluster/nodes/$1/$2" "$2.new") &&
-		run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && $receive && sync $2.new && mv $2.new $2 && sync .'" <"cluster/nodes/$1/$2"
+	receive=$(format_receive_command "cluster/nodes/$1/$2" "$2.new") || return
+	run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && $receive && sync $2.new && mv $2.new $2 && sync .'" <"cluster/nodes/$1/$2" ||
+		{ [[ $? != 255 && $2 != *.key ]] && overwrite_file "$1" "$2"; }
 }
 
 # check_configuration NAME fails if the node would refuse the workstation's node.toml for lack of read_access.
@@ -170,21 +243,38 @@ restart_staged_node() {
 		run_on_node "$1" "sudo systemctl restart zanzibar-$1" </dev/null
 }
 
-# restart_nodes NAME... gives each node the workstation's program and node.toml, and restarts it. It stops at the
-# first failure, and before a node that check_other_nodes says the cluster needs.
+# restart_nodes NAME... gives each node the workstation's program and node.toml, and restarts it. It changes nothing
+# unless the program accepts every node.toml and can join the cluster. It stops at the first failure, and before a node
+# that check_other_nodes says the cluster needs.
 restart_nodes() {
-	local name
+	local name is_program_new=
 	sync_topology || return
 	for name in "$@"; do
-		check_configuration "$name" && stage_program "$name" && restart_staged_node "$name" &&
-			wait_until_ready "$name" || return
+		{ check_configuration "$name" && stage_program "$name"; } || { echo "no node was changed" >&2; return 1; }
 	done
+	if [[ $is_program_new ]]; then
+		./zanzibar check-upgrade --dir cluster || { echo "./zanzibar is not the installed program; no node was changed" >&2; return 1; }
+	fi
+	for name in $(printf '%s\n' "$@" | awk '!seen[$0]++'); do
+		restart_staged_node "$name" && wait_until_ready "$name" || return
+	done
+}
+
+# is_machine_off NAME succeeds if neither SSH nor the node's metrics port answers.
+is_machine_off() {
+	! run_on_node "$1" true </dev/null &>/dev/null && ! curl -s --max-time 2 "$(get_metrics_url "$1")/healthz" >/dev/null
+}
+
+# list_upgraded_nodes [ROLE] is list_nodes without the skipped_names of upgrade_nodes.
+list_upgraded_nodes() {
+	local name
+	for name in $(list_nodes "${1-}"); do [[ " ${skipped_names-} " == *" $name "* ]] || echo "$name"; done
 }
 
 # run_systemctl ACTION ROLE applies ACTION to all nodes of a role at once. It fails if any did.
 run_systemctl() {
 	local name pid pids=() status=0
-	for name in $(list_nodes "$2"); do
+	for name in $(list_upgraded_nodes "$2"); do
 		{ run_on_node "$name" "sudo systemctl $1 zanzibar-$name" </dev/null || { echo "$name: systemctl $1 failed" >&2; false; }; } &
 		pids+=($!)
 	done
@@ -193,23 +283,32 @@ run_systemctl() {
 }
 
 # upgrade_nodes [--full-stop] gives every node the workstation's program and node.toml, one node at a time. It changes
-# nothing unless the program runs on every machine and can join the cluster. It stops at the first failure, and is safe
-# to repeat. With the earlier program it goes back, until the activation of a later protocol version is recorded.
+# nothing unless the program accepts every node.toml on its machine and can join the cluster. It stops at the first
+# failure, and is safe to repeat. It skips a gateway or verifier whose machine is off, and then fails at the end. With
+# the earlier program it goes back, until the activation of a later protocol version is recorded.
 upgrade_nodes() {
-	local name role ready=() unready=()
+	local name is_program_new='' skipped_names=''
 	[[ $# == 0 || $* == --full-stop ]] || { echo "usage: upgrade_nodes [--full-stop]" >&2; return 2; }
 	sync_topology || return
 	for name in $(list_nodes); do
 		check_configuration "$name" || return
-		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }
+		stage_program "$name" && continue
+		if [[ $name != gateway-* && $name != verifier-* ]] || ! is_machine_off "$name"; then
+			echo "$name cannot run the new program; no node was changed" >&2
+			return 1
+		fi
+		skipped_names+=" $name"
 	done
 	./zanzibar check-upgrade --dir cluster "$@" || { echo "no node was changed" >&2; return 1; }
-	if [[ $# == 1 ]]; then
-		restart_all_staged_nodes
-		return
-	fi
+	if [[ $# == 1 ]]; then restart_all_staged_nodes; else restart_staged_nodes_in_turn; fi || return
+	[[ ! $skipped_names ]] || { echo "all nodes are upgraded except$skipped_names; run restart_nodes$skipped_names once the machine is on" >&2; return 1; }
+}
+
+# restart_staged_nodes_in_turn restarts the nodes one at a time, and waits for all of them after each role.
+restart_staged_nodes_in_turn() {
+	local name role ready=() unready=()
 	for role in verifier gateway broker producer; do
-		for name in $(list_nodes "$role"); do
+		for name in $(list_upgraded_nodes "$role"); do
 			if wait_until_ready "$name" 10 >/dev/null; then ready+=("$name"); else unready+=("$name"); fi
 		done
 	done
@@ -222,7 +321,7 @@ upgrade_nodes() {
 			[[ $name != "$role"-* ]] || { restart_staged_node "$name" && wait_until_ready "$name"; } || return
 		done
 		# The program may fail some time after its start, and must then reach no further role.
-		for name in $(list_nodes); do wait_until_ready "$name" >/dev/null || return; done
+		for name in $(list_upgraded_nodes); do wait_until_ready "$name" >/dev/null || return; done
 	done
 }
 
@@ -231,7 +330,7 @@ upgrade_nodes() {
 restart_all_staged_nodes() {
 	local name role interval_milliseconds status=0
 	interval_milliseconds=$(grep -o '"blockIntervalMilliseconds": *[0-9]*' cluster/genesis.json) || { echo "cluster/genesis.json has no block interval" >&2; return 1; }
-	for name in $(list_nodes); do
+	for name in $(list_upgraded_nodes); do
 		{ install_staged_program "$name" && install_configuration "$name"; } || { echo "$name: the installation failed" >&2; status=1; }
 	done
 	run_systemctl stop gateway || status=1
@@ -239,13 +338,13 @@ restart_all_staged_nodes() {
 	sleep $(((3 * ${interval_milliseconds#*:} + 999) / 1000))
 	for role in verifier producer broker; do run_systemctl stop "$role" || status=1; done
 	for role in broker producer verifier gateway; do run_systemctl start "$role" || status=1; done
-	for name in $(list_nodes); do wait_until_ready "$name" || return; done
+	for name in $(list_upgraded_nodes); do wait_until_ready "$name" || return; done
 	return $status
 }
 
 # run_recover_step NAME ARGUMENTS runs a step of `zanzibar recover` on a node, with the evidence directory in its bundle.
 run_recover_step() {
-	run_on_node "$1" "sudo -u zanzibar zanzibar recover $2 --config /var/lib/zanzibar/$1/node.toml /var/lib/zanzibar/$1/evidence" </dev/null
+	run_on_node "$1" "sudo -u zanzibar /usr/local/bin/zanzibar recover $2 --config /var/lib/zanzibar/$1/node.toml /var/lib/zanzibar/$1/evidence" </dev/null
 }
 
 # fetch_evidence NAME merges a node's evidence into ./evidence. It takes no file that is named after another node, because

@@ -79,14 +79,16 @@ wait_until_ready producer-0 0 && wait_for_history producer-0 > /dev/null && list
 
 func TestProducerIsNotRestartedIfAnotherFailsDuringTheCopy(t *testing.T) {
 	directory := t.TempDir()
-	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 a\nproducer-1 b\n", "zanzibar": "",
+	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 a\nproducer-1 b\n", "zanzibar": "#!/bin/sh\n",
 		"cluster/nodes/producer-0/node.toml": "read_access = 'public'\n"})
 	output, err := runDeployScript(t, directory, `
-ssh() { echo "$2"; touch copied; }
+chmod +x zanzibar
+ssh() { echo "$2" >&2; touch copied; }
 wait_until_ready() { [[ $1 == producer-0 || ! -e copied ]]; }
 restart_nodes producer-0`)
 	require.Error(t, err)
 	require.Contains(t, output, "zanzibar.new")
+	require.Contains(t, output, "producer-0 is not restarted")
 	require.NotContains(t, output, "systemctl")
 }
 

@@ -387,7 +387,7 @@ func (l *load) finishAfterFullStop(stop, start timeSpan) {
 const deployStubs = `
 ssh() { eval "${2//\/var\/lib\/zanzibar/$PWD/cluster/nodes}"; }
 sudo() { if [[ $1 == -u ]]; then "${@:3}"; fi; }
-zanzibar() { "$EXECUTABLE" "$@"; }
+/usr/local/bin/zanzibar() { "$EXECUTABLE" "$@"; }
 wait_until_ready() { :; }
 `
 

@@ -34,13 +34,13 @@ import (
 const previousExecutableVariable = "ZANZIBAR_TEST_PREVIOUS_EXECUTABLE"
 
 // machineStubs replaces the commands with which deploy/functions.sh reaches a machine. Each host is named after its
-// node, and is the directory machines/NAME. The test's server at SERVICE_URL stands in for systemd and for port 7601.
+// node, and is the directory machines/NAME. The test's server at SERVICE_URL stands in for systemd and the metrics ports.
 const machineStubs = `
 export no_proxy=127.0.0.1
 ssh() { (cd "machines/$1" && command=${2//\/usr\/local\/bin/.} && eval "${command//\/var\/lib\/zanzibar/../../cluster/nodes}"); }
 sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
 systemctl() { command curl -fsS -X POST "$SERVICE_URL/$1/${2#zanzibar-}"; }
-curl() { local url=${*: -1}; url=${url#http://}; command curl "${@:1:$#-1}" "$SERVICE_URL/${url/:7601/}"; }
+curl() { local url=${*: -1}; url=${url#http://}; command curl "${@:1:$#-1}" "$SERVICE_URL/${url%%:*}/${url#*/}"; }
 `
 
 // buildPreviousExecutable returns this program with an older message version than it speaks, unless the environment names a release.
@@ -108,6 +108,12 @@ func (c *cluster) serveMachines(mutex *sync.Mutex) string {
 
 // prepareUpgrade returns a function that runs upgrade_nodes with the workstation's ./zanzibar.
 func (c *cluster) prepareUpgrade() func(arguments string) (string, error) {
+	runScript := c.prepareMachines()
+	return func(arguments string) (string, error) { return runScript("upgrade_nodes " + arguments) }
+}
+
+// prepareMachines returns a function that runs a script after deploy/functions.sh and machineStubs.
+func (c *cluster) prepareMachines() func(script string) (string, error) {
 	var nodeList strings.Builder
 	for _, name := range slices.Concat(c.producers, brokers, gateways) {
 		require.NoError(c.t, os.MkdirAll(filepath.Join(c.directory, "machines", name), 0o700))
@@ -117,10 +123,10 @@ func (c *cluster) prepareUpgrade() func(arguments string) (string, error) {
 	var mutex sync.Mutex
 	mutex.Lock()
 	serviceURL := c.serveMachines(&mutex)
-	return func(arguments string) (string, error) {
+	return func(script string) (string, error) {
 		mutex.Unlock()
 		defer mutex.Lock()
-		return runDeployScript(c.t, c.directory, "SERVICE_URL="+serviceURL+machineStubs+"upgrade_nodes "+arguments)
+		return runDeployScript(c.t, c.directory, "SERVICE_URL="+serviceURL+machineStubs+script)
 	}
 }
 
@@ -167,18 +173,22 @@ func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
 	c.startAllNodes()
 	c.executable = devnettest.BuildExecutable(t)
 	c.runCommand("init", "set-access", "public")
-	runUpgrade := c.prepareUpgrade()
+	runScript := c.prepareMachines()
 	nodeCount := len(c.processes)
 
 	c.writeFile("zanzibar", "a program for another platform")
-	output, err := runUpgrade("--full-stop")
+	output, err := runScript("upgrade_nodes --full-stop")
 	require.Error(t, err)
 	require.Contains(t, output, "no node was changed")
 	c.setWorkstationProgram(c.executable)
-	output, err = runUpgrade("")
+	output, err = runScript("upgrade_nodes")
 	require.Error(t, err)
 	require.Contains(t, output, "run upgrade_nodes --full-stop\nno node was changed")
 	require.Len(t, c.processes, nodeCount)
+	output, err = runScript("restart_nodes producer-0")
+	require.Error(t, err)
+	require.Contains(t, output, "run upgrade_nodes --full-stop\n./zanzibar is not the installed program; no node was")
+	require.NoFileExists(t, filepath.Join(c.directory, "machines", "producer-0", "zanzibar"))
 
 	customer := c.newPayer()
 	customer.payAndProve()
@@ -199,7 +209,7 @@ func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
 			receipts = append(receipts, receipt)
 		}
 	})
-	output, err = runUpgrade("--full-stop")
+	output, err = runScript("upgrade_nodes --full-stop")
 	close(isUpgraded)
 	require.NoError(t, err, output)
 	paying.Wait()

@@ -92,6 +92,8 @@ func (n *testNode) callBatch(method string, params [][]any) {
 func TestBatchesLoadFewBlocksAtOnce(t *testing.T) {
 	const blockCount = 5 * maxLoadedBlockCount
 	node := startSlowHistory(t)
+	// Only then does a proof load its block.
+	node.lacksPathMethod.Store(true)
 	var hashes, numbers, sameBlockHashes [][]any
 	for number := range hexutil.Uint64(blockCount) {
 		hashes, numbers = append(hashes, []any{node.addPayment().Hash}), append(numbers, []any{number + 1})

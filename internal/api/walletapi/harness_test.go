@@ -48,6 +48,7 @@ type testNode struct {
 	peerRecord atomic.Pointer[chainview.PaymentRecord]
 	// isSignerMissing makes GetFinalityCertificate fail.
 	isSignerMissing   atomic.Bool
+	lacksPathMethod   atomic.Bool
 	blockReads        atomic.Int64
 	oldestListedBlock atomic.Uint64
 	// isProducerDown makes a listing below oldestListedBlock fail with ErrUnavailable instead of ErrPruned.

@@ -82,10 +82,7 @@ func (a *api) buildFinalityProof(call *jsonrpc.Call, record *locatedPayment) (*p
 	if block := a.getHeldView().GetFinalBlock(seal.Block); block != nil && block.SealEntry().Hash == seal.Hash {
 		finality, err = a.proofs.BuildHeldFinality(block, certificate.Signatures, record.Slot.Index)
 	} else {
-		load := &blockLoad{api: a, call: call}
-		defer load.finish()
-		finality, err = a.proofs.BuildFinality(seal, certificate.Signatures, record.Slot.Index,
-			func() ([]*chain.Entry, error) { return load.getFinalEntries(call.Context(), seal.Block) })
+		finality, err = a.buildArchivedFinality(call, seal, certificate.Signatures, record.Slot)
 	}
 	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.leaf {
 		return nil, fmt.Errorf("%w: block %d of the history does not hold the payment at index %d", chainview.ErrUnavailable, seal.Block, record.Slot.Index)
@@ -96,4 +93,22 @@ func (a *api) buildFinalityProof(call *jsonrpc.Call, record *locatedPayment) (*p
 		finality.AttachConfigChanges(schedule)
 	}
 	return finality, err
+}
+
+// buildArchivedFinality returns the proof of a payment whose block has left the view. It downloads the block only if no
+// producer that can send the payment's path answers.
+func (a *api) buildArchivedFinality(
+	call *jsonrpc.Call, seal *chain.Entry, signatures []chain.FinalitySignature, slot chain.Slot,
+) (*proof.Finality, error) {
+	paths, err := a.backend.GetPaymentPaths(newRequest(call), slot, []uint32{seal.Count})
+	if err == nil {
+		return proof.BuildFinalityFromPaths(paths, seal, signatures)
+	}
+	if !errors.Is(err, chainview.ErrUnknownArchiveMethod) {
+		return nil, err
+	}
+	load := &blockLoad{api: a, call: call}
+	defer load.finish()
+	return a.proofs.BuildFinality(seal, signatures, slot.Index,
+		func() ([]*chain.Entry, error) { return load.getFinalEntries(call.Context(), seal.Block) })
 }

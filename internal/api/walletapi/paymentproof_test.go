@@ -52,3 +52,60 @@ func TestEveryConfirmedPaymentHasAProof(t *testing.T) {
 	require.NotNil(t, node.requirePaymentProof(certified, 0).Preconfirmation)
 	node.requireCallError(jsonrpc.CodeUnavailable, "unavailable", "zanzibar_getPaymentProof", uncertified.Hash)
 }
+
+func (n *testNode) GetPaymentPaths(
+	ctx context.Context, slot chain.Slot, leafCounts []uint32,
+) (*chain.PaymentPaths, error) {
+	if n.lacksPathMethod.Load() {
+		return nil, chainview.ErrUnknownArchiveMethod
+	}
+	block, err := n.Backend.GetFinalBlock(ctx, slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := proof.NewUpperTree(block)
+	if err != nil {
+		return nil, err
+	}
+	return tree.BuildPaths(slot.Index, leafCounts, func(first, end uint32) (leaves []common.Hash, _ error) {
+		for _, payment := range block.Payments() {
+			leaves = append(leaves, payment.ComputeLeaf())
+		}
+		return leaves[first:end], nil
+	})
+}
+
+func TestProofOfAnOldPaymentDownloadsNoBlock(t *testing.T) {
+	t.Parallel()
+	node := startTestNode(t)
+	payment, first := node.addPayment(), node.branch.Head()
+	node.addPayment()
+	second := node.branch.Head()
+	node.addPayment()
+	certificate := node.network.Certify(first, first, second, second)
+	node.certificates.Store(&chain.BlockCertificates{Block: 1, Attached: certificate})
+	node.branch.Seal()
+	requestProofs := func() []string {
+		return []string{
+			node.call("zanzibar_getPaymentProof", payment.Hash).Raw,
+			node.call("zanzibar_getPreconfirmation", payment.Hash).Raw,
+		}
+	}
+	expected := requestProofs()
+	require.NotContains(t, expected, "null")
+	for node.getHeldFinalBlock(1) != nil {
+		node.branch.Seal()
+	}
+	require.Equal(t, expected, requestProofs())
+	require.Zero(t, node.blockReads.Load())
+
+	node.lacksPathMethod.Store(true)
+	require.Equal(t, expected, requestProofs())
+	require.EqualValues(t, 1, node.blockReads.Load(), "producers of df36867a send only whole blocks")
+}
+
+func (n *testNode) getHeldFinalBlock(number uint64) *chain.Block {
+	n.publish()
+	view, _ := n.GetView()
+	return view.GetFinalBlock(number)
+}

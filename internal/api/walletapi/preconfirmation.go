@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -90,15 +91,9 @@ func (a *api) buildProof(call *jsonrpc.Call, record *locatedPayment) (*proof.Pre
 	case len(heldEntries) > 0:
 		preconfirmation, err = a.proofs.Build(heldEntries, found.Attached, record.Slot.Index)
 	default:
-		load := &blockLoad{api: a, call: call}
-		defer load.finish()
-		var loadError error
-		preconfirmation, err = a.proofs.LoadAndBuild(found.Attached, record.Slot.Index, func() (entries []*chain.Entry, _ error) {
-			entries, loadError = load.getEntries(call.Context(), a.getHeldView(), record.Slot.Block)
-			return entries, loadError
-		})
-		if loadError != nil {
-			return nil, loadError
+		preconfirmation, err = a.buildArchivedProof(call, found.Attached, record.Slot)
+		if err != nil && !errors.Is(err, proof.ErrNotCovered) && !errors.Is(err, proof.ErrEntriesMissing) {
+			return nil, err
 		}
 	}
 	if err == nil && preconfirmation.TransactionHash != record.leaf {
@@ -112,4 +107,23 @@ func (a *api) buildProof(call *jsonrpc.Call, record *locatedPayment) (*proof.Pre
 	preconfirmation.Transfers = record.transfers
 	preconfirmation.AttachConfigChanges(a.getHeldView().GetSchedule(a.genesis))
 	return preconfirmation, nil
+}
+
+// buildArchivedProof is buildArchivedFinality for a preconfirmation. certificate may be nil.
+func (a *api) buildArchivedProof(
+	call *jsonrpc.Call, certificate *chain.Certificate, slot chain.Slot,
+) (*proof.Preconfirmation, error) {
+	if certificate != nil && slot.Block <= a.getHeldView().Final.Block {
+		paths, err := a.backend.GetPaymentPaths(newRequest(call), slot, proof.ListLeafCounts(certificate))
+		if err == nil {
+			return proof.BuildFromPaths(paths, certificate)
+		}
+		if !errors.Is(err, chainview.ErrUnknownArchiveMethod) {
+			return nil, err
+		}
+	}
+	load := &blockLoad{api: a, call: call}
+	defer load.finish()
+	return a.proofs.LoadAndBuild(certificate, slot.Index,
+		func() ([]*chain.Entry, error) { return load.getEntries(call.Context(), a.getHeldView(), slot.Block) })
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/zamora-pay/zanzibar/internal/api/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
@@ -108,4 +110,13 @@ func (b *backend) GetFinalityCertificate(ctx context.Context, block chain.BlockS
 		}
 	}
 	return b.follower.History.GetFinalityCertificate(ctx, block)
+}
+
+func (b *backend) GetPaymentPaths(
+	ctx context.Context, slot chain.Slot, leafCounts []uint32,
+) (*chain.PaymentPaths, error) {
+	lookUp := func(ctx context.Context) (*chain.PaymentPaths, error) {
+		return b.follower.History.GetPaymentPaths(ctx, slot, leafCounts)
+	}
+	return lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, lookUp)
 }

@@ -230,6 +230,9 @@ type Backend interface {
 	GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry, error)
 	// GetFinalPayment returns the payment at an existing slot of a final block. It reads the history, so try the view first.
 	GetFinalPayment(ctx context.Context, slot chain.Slot) (PaymentRecord, error)
+	// GetPaymentPaths returns the Merkle paths of the payment at a slot of a final block, among the first leafCounts
+	// payments. It reads the history. The error wraps ErrUnknownArchiveMethod if only GetFinalBlock can supply them.
+	GetPaymentPaths(ctx context.Context, slot chain.Slot, leafCounts []uint32) (*chain.PaymentPaths, error)
 	// FindFinalBlock returns the number of the final block with that hash. It does not wait for a barrier.
 	FindFinalBlock(ctx context.Context, hash common.Hash) (number uint64, found bool, err error)
 	// FindCertificate returns one certificate that proves the payment with hash at slot, or none. For a block
@@ -245,6 +248,9 @@ type Backend interface {
 	// end, which is at most the first slot after a final block. It returns end if there is none.
 	FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error)
 }
+
+// ErrUnknownArchiveMethod means that a producer of an earlier release lacks the method of a history request.
+var ErrUnknownArchiveMethod = errors.New("a producer of an earlier release lacks this archive method")
 
 // HolderAnswer is what one producer says about a payment that may be in its unresolved batches.
 type HolderAnswer struct {

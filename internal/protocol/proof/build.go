@@ -163,7 +163,7 @@ func (c *Cache) getTree(key treeKey) *cachedTree {
 	return cached
 }
 
-func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
+func assemble(payments pathSource, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
 	prefixes := certificate.ListPrefixes()
 	members := hexutil.Uint64(certificate.Prefix.Members)
 	preconfirmation := &Preconfirmation{

@@ -79,7 +79,9 @@ func (c *Cache) BuildHeldFinality(
 	return assembleFinality(payments, seal, signatures, index), nil
 }
 
-func assembleFinality(payments *tree, seal *chain.Entry, signatures []chain.FinalitySignature, index uint32) *Finality {
+func assembleFinality(
+	payments pathSource, seal *chain.Entry, signatures []chain.FinalitySignature, index uint32,
+) *Finality {
 	finality := &Finality{
 		Type: FinalityType, Version: selectVersion(hexutil.Uint64(seal.Members), nil, nil),
 		Members:         hexutil.Uint64(seal.Members),

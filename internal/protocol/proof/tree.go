@@ -39,7 +39,7 @@ func (t *tree) getLeafCount() uint32 {
 }
 
 func (t *tree) getLeaf(index uint32) common.Hash {
-	if t.sparse.entries != nil {
+	if len(t.leaves) == 0 {
 		return t.sparse.getSubtree(index)[index%chain.SubtreeLeafCount]
 	}
 	return t.leaves[index]

@@ -38,6 +38,9 @@ func answerQuery[Result any](
 // selectError returns the outcome of a query that failed locally with localErr, and that the peers ended with remoteErr.
 // What is pruned here counts as pruned although a peer does not answer, unless a peer is known to retain more.
 func (s *Store) selectError(localErr, remoteErr error) error {
+	if errors.Is(remoteErr, chainview.ErrUnknownArchiveMethod) {
+		return remoteErr
+	}
 	isLocalMoreExact := errors.Is(localErr, chainview.ErrPaymentPruned) && errors.Is(remoteErr, chainview.ErrPruned)
 	if isLocalMoreExact || errors.Is(localErr, chainview.ErrPruned) && errors.Is(remoteErr, chainview.ErrUnavailable) && !s.isPeerRetentionLonger.Load() {
 		return localErr

@@ -114,6 +114,7 @@ type Store struct {
 	proofCopy             proofCopy
 	storedEntries         StoredEntries
 	exchange              finalityExchange
+	upperTrees            *upperTreeCache
 	// queued is notified when mu changes.
 	queued broadcast.Signal
 	// newestFinal is the newest block that the producer knows to be final, whether or not it is stored.
@@ -149,6 +150,7 @@ func Open(options Options) (*Store, error) {
 	store.unavailable.Store(new(history.Coverage))
 	store.unoffered.Store(new(history.Coverage))
 	store.exchange.store = store
+	store.upperTrees = newUpperTreeCache()
 	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -195,6 +196,7 @@ func (c *Chain) CheckReader(t *testing.T, reader archiveapi.Reader, first, last 
 			certificates, err := reader.FindCertificate(ctx, location.Slot, payment.Hash)
 			require.NoError(t, err)
 			require.Equal(t, c.Certificates[number], certificates.Attached)
+			c.CheckPaymentPaths(t, reader, location.Slot)
 			for address := range listParties(payment) {
 				locations[address] = append(locations[address], location)
 			}
@@ -230,6 +232,19 @@ func (c *Chain) CheckReader(t *testing.T, reader archiveapi.Reader, first, last 
 			require.Equal(t, expected[3].Slot, *start)
 		}
 	}
+}
+
+// CheckPaymentPaths requires that reader's paths of the payment at slot give the proof that its whole block gives.
+func (c *Chain) CheckPaymentPaths(t *testing.T, reader archiveapi.Reader, slot chain.Slot) {
+	t.Helper()
+	block := c.Blocks[slot.Block]
+	expected, err := new(proof.Cache).BuildHeldFinality(block, nil, slot.Index)
+	require.NoError(t, err)
+	paths, err := reader.GetPaymentPaths(t.Context(), slot, []uint32{block.SealEntry().Count})
+	require.NoError(t, err)
+	actual, err := proof.BuildFinalityFromPaths(paths, block.SealEntry(), nil)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 // NewMemoryStore returns a store with the blocks up to height.

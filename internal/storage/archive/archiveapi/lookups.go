@@ -15,6 +15,7 @@ type Lookups interface {
 	ReadEncodedBlock(number uint64) ([]byte, error)
 	ReadSeal(number uint64) (*chain.Entry, error)
 	ReadPaymentAt(slot chain.Slot) (*PaymentLocation, error)
+	ReadPaymentPaths(slot chain.Slot, leafCounts []uint32) (*chain.PaymentPaths, error)
 	FindLocalBlock(hash common.Hash, through uint64) (*BlockNumber, error)
 	FindLocalPayment(hash common.Hash, through uint64) (*PaymentLocation, error)
 	// IsForeignIntent is history.Index.IsForeignIntent for the indexes on the local disk.

@@ -57,6 +57,9 @@ const (
 	SegmentMethod = "segment"
 	// PaymentAtMethod answers with the PaymentLocation of the slot From, which must exist.
 	PaymentAtMethod = "payment-at"
+	// PaymentPathsMethod answers with the chain.PaymentPaths of the slot From for LeafCounts. A producer of df36867a
+	// answers with status 404.
+	PaymentPathsMethod = "payment-paths"
 	// PageStartMethod answers with a chain.Slot. The From of its query is the end of the page.
 	PageStartMethod = "page-start"
 	// IndexMethod is answered with the output of history.Index.Export for the blocks From.Block to Height.
@@ -98,6 +101,8 @@ type Query struct {
 	// IncludesFinality makes each block of BlockMethod and RangeMethod be followed by its chain.FinalityCertificate, which may be incomplete.
 	// In a range, that too is its length in 4 big-endian bytes and its RLP.
 	IncludesFinality bool
+	// LeafCounts applies to PaymentPathsMethod. The other methods' queries omit it.
+	LeafCounts []uint32 `rlp:"optional"`
 	// IntentScope applies to PaymentMethod. A request has it in a header: see SetIntentScope.
 	IntentScope chainview.IntentScope `rlp:"-"`
 }

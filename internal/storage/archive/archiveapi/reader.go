@@ -26,6 +26,9 @@ type Reader interface {
 	GetSeal(ctx context.Context, number uint64) (*chain.Entry, error)
 	// GetPaymentAt returns the payment at slot, which must exist, without reading its whole block.
 	GetPaymentAt(ctx context.Context, slot chain.Slot) (*PaymentLocation, error)
+	// GetPaymentPaths returns the Merkle paths of the payment at slot among the first leafCounts payments of its block.
+	// The error wraps chainview.ErrUnknownArchiveMethod if only GetBlock can supply them.
+	GetPaymentPaths(ctx context.Context, slot chain.Slot, leafCounts []uint32) (*chain.PaymentPaths, error)
 	// FindBlock returns the number of the block with hash, which may be above through.
 	FindBlock(ctx context.Context, hash common.Hash, through uint64) (number uint64, found bool, err error)
 	// FindPayment returns the payment with hash or that intent ID, which may be above through, or nil. It fails with

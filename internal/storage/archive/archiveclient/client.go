@@ -50,6 +50,7 @@ type Client struct {
 	rotation    atomic.Uint64
 	lookups     *admission.Budget
 	blocks      *admission.Budget
+	paths       *admission.Budget
 	// certificates is apart from lookups, because its requests also wait for a silent producer.
 	certificates *admission.Budget
 	finality     *finalityLookups
@@ -68,6 +69,7 @@ func New(options Options) *Client {
 	client := &Client{
 		genesis: options.Genesis, genesisSeal: options.Genesis.BuildSeal(), getLeader: options.GetLeader,
 		lookups: admission.NewBudget(ClientLookupLimits), blocks: admission.NewBudget(clientBlockLimits), certificates: admission.NewBudget(ClientLookupLimits), cache: newCache(cacheBytes),
+		paths: admission.NewBudget(clientPathLimits),
 	}
 	if client.getLeader == nil {
 		client.getLeader = func() (wire.NodeID, bool) { return wire.NodeID{}, false }

@@ -156,6 +156,9 @@ func (p *producer) post(ctx context.Context, method string, requestBody []byte) 
 	if answer.StatusCode == http.StatusGone {
 		return nil, archiveapi.ParsePrunedError(message)
 	}
+	if answer.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("status %d: %w", answer.StatusCode, chainview.ErrUnknownArchiveMethod)
+	}
 	return nil, fmt.Errorf("status %d: %s", answer.StatusCode, message)
 }
 
@@ -167,6 +170,8 @@ type failures struct {
 	prunedCount int
 	// unsupported is the error for an answer of a protocol version that this release lacks, or nil.
 	unsupported error
+	// isMethodUnknown is set if a producer of an earlier release lacks the method.
+	isMethodUnknown bool
 }
 
 func (f *failures) add(source *producer, err error) {
@@ -175,6 +180,7 @@ func (f *failures) add(source *producer, err error) {
 	if errors.Is(err, chain.ErrUnsupportedProtocolVersion) {
 		f.unsupported = err
 	}
+	f.isMethodUnknown = f.isMethodUnknown || errors.Is(err, chainview.ErrUnknownArchiveMethod)
 	if errors.Is(err, chainview.ErrPruned) {
 		if f.prunedCount++; !errors.Is(f.pruned, chainview.ErrPaymentPruned) {
 			f.pruned = err
@@ -191,6 +197,9 @@ func (f *failures) summarize() error {
 		return f.pruned
 	}
 	err := fmt.Errorf("%w: no producer gave the history: %s", chainview.ErrUnavailable, strings.Join(f.messages, "; "))
+	if f.isMethodUnknown {
+		err = fmt.Errorf("%w: %w", err, chainview.ErrUnknownArchiveMethod)
+	}
 	if f.pruned != nil {
 		return partlyPrunedError{err, f.pruned}
 	}
@@ -278,7 +287,9 @@ func race(ctx context.Context, candidates []*producer, method string, arguments 
 			}
 			cancel()
 			failed.add(result.source, result.err)
-			if ctx.Err() == nil && !errors.Is(result.err, chainview.ErrPruned) {
+			isHealthy := errors.Is(result.err, chainview.ErrPruned) ||
+				errors.Is(result.err, chainview.ErrUnknownArchiveMethod)
+			if ctx.Err() == nil && !isHealthy {
 				result.source.suspect()
 			}
 		}

@@ -2,10 +2,9 @@ package archiveclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -22,7 +21,7 @@ func (c *Client) MergeFilterCursor(
 		return held, fmt.Errorf("%s has no endpoint", node)
 	}
 	response, err := c.producers[index].post(ctx, archiveapi.FilterCursorMethod, chain.MustEncodeRLP(&offer))
-	if err != nil && strings.HasPrefix(err.Error(), fmt.Sprint("status ", http.StatusNotFound)) {
+	if errors.Is(err, chainview.ErrUnknownArchiveMethod) {
 		return held, chainview.ErrNoFilterCursors
 	}
 	if err != nil {

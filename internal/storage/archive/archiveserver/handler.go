@@ -28,7 +28,9 @@ var (
 	// coldLookupLimits has no duty cycle, because its requests mostly wait.
 	coldLookupLimits = admission.Limits{MaxConcurrent: 32, MaxQueued: 256, QueueTimeout: 200 * time.Millisecond}
 	blockLimits      = admission.Limits{MaxConcurrent: 8, MaxQueued: 256, QueueTimeout: time.Second, DutyCycle: 0.125}
-	snapshotLimits   = admission.Limits{MaxConcurrent: 4, MaxQueued: 64, QueueTimeout: 3 * time.Second}
+	// pathLimits allows one core. The first answer for a block reads all of it.
+	pathLimits     = admission.Limits{MaxConcurrent: 8, MaxQueued: 512, QueueTimeout: time.Second, DutyCycle: 0.125}
+	snapshotLimits = admission.Limits{MaxConcurrent: 4, MaxQueued: 64, QueueTimeout: 3 * time.Second}
 )
 
 const (
@@ -93,6 +95,11 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	route(archiveapi.SegmentMethod, server.serveRange(ranges, server.writeSegment))
 	route(archiveapi.IndexMethod, server.serveIndex)
 	route(archiveapi.BlockMethod, server.serveAnswer(blocks, server.readBlock))
+	paths := requestClass{budget: admission.NewBudget(pathLimits), limiter: lookups.limiter}
+	route(archiveapi.PaymentPathsMethod, server.serveAnswer(paths,
+		func(source archiveapi.Lookups, q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(source.ReadPaymentPaths(q.From, q.LeafCounts))
+		}))
 	// A peer takes a refused inventory for the loss of every block, so clients' lookups must not use up its budget.
 	inventories := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
 	route(archiveapi.InventoryMethod, server.serveAnswer(inventories,

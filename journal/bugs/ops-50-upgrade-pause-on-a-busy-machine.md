@@ -4,7 +4,21 @@
 
 **Symptom.** `TestRollingUpgradeAndItsRollbackInterruptNoPayment` measured a pause of 338 ms. Every promise held, and every payment was confirmed.
 
-**Cause.** Not found. One gateway's restart took 460 ms in that run, against 180 to 280 ms for the others, so contention is suspected. A change for the worse since bcd831a3 is not excluded.
-Four runs of the same commit, on eight cores each, had pauses of 103 to 124 ms. Earlier builds had reached 230 ms on busy cores.
+**Cause.** The test measured the machine's disk. All 11 nodes shared it with each other and with other tests, so one stall delayed the fsync of every producer and broker at once. No preconfirmation may be issued without those. The run of CI itself had no probe, so this is inferred from the following.
 
-**Test.** That test, with its limit unchanged. It fails only in some runs.
+A probe beside the cluster timed an fsync every 10 ms, on four cores of a busy machine, at 200 payments/s:
+
+| Restarts | Pauses above 110 ms | Longest fsync of the probe |
+| --- | --- | --- |
+| 200 of gateways | 0 | 60 ms |
+| 178 of producers | 0 | 53 ms |
+| 66 in three runs of the test | 0 | 64 ms |
+| 424 of brokers, while other programs wrote heavily for a part of the run | 64, of which 7 were above 300 ms | 626 ms |
+
+The probe was stalled for at least a third of 62 of those 64 pauses. The other two took 130 and 127 ms.
+
+**Wrong guesses.** That a gateway's restart waits for the log client's breaker of 250 ms: the leader hedges through its second gateway after 10 ms. That the cores were contended: the probe's sleep was never 40 ms late.
+
+**Fix.** The test was wrong, because a deployment gives each node its own disk. Its nodes now keep their data and logs in `/dev/shm`. The limit, the load, the script and the assertions are unchanged. It no longer covers the duration of an fsync during a handover, which `BenchmarkRollingUpgrade` does.
+
+**Test.** With the test's directory on a private file system that froze for 400 ms every 5 s, the earlier test failed with 898 ms, and this one passed with 87 ms.

@@ -139,7 +139,7 @@ func (c *cluster) setWorkstationProgram(executable string) {
 func TestRollingUpgradeAndItsRollbackInterruptNoPayment(t *testing.T) {
 	const maxPause = 300 * time.Millisecond
 	later := buildWithMessageVersions(t, wire.MinFormatVersion, wire.FormatVersion+1)
-	c, load := startClusterUnderLoad(t)
+	c, load := startIsolatedClusterUnderLoad(t)
 	runUpgrade := c.prepareUpgrade()
 	for _, release := range []struct {
 		executable     string

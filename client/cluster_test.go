@@ -183,7 +183,7 @@ func (c *fakeCluster) execute(payment *chain.Payment) error {
 		return nil
 	}
 	isFrozen := func(call envelope.Call) bool { return c.frozen[call.To] }
-	if payment.Envelope != nil && slices.ContainsFunc(payment.Envelope.Calls, isFrozen) {
+	if c.frozen[payment.To] || payment.Envelope != nil && slices.ContainsFunc(payment.Envelope.Calls, isFrozen) {
 		return errFrozen
 	}
 	// Execute sets Effects, and other clusters may hold the same payment.

@@ -127,8 +127,11 @@ func (r *payoutRun) prepare(ctx context.Context) (released *releasedRun, _ error
 	if err := r.readNonceKey(ctx, view); err != nil {
 		return nil, err
 	}
-	if err := r.checkReceivers(ctx); err != nil {
-		return nil, err
+	// A refusal must not keep the journal of an earlier release from being closed.
+	if released == nil || r.journal.IsClosed {
+		if err := r.checkReceivers(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return released, quoteError(r.checkFunds(ctx))
 }

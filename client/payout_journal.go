@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// journalFormatVersion is that of a journal with a cancellation. Any other keeps the oldest version that can hold
-	// it, so that an earlier SDK can still finish it.
+	// journalFormatVersion is that of a journal with a cancellation, or without a payout. Any other keeps the oldest
+	// version that can hold it, so that an earlier SDK can still finish it.
 	journalFormatVersion   = 5
 	nonceKeyJournalVersion = 4
 	releasedJournalVersion = 3
@@ -218,7 +218,7 @@ func (f *journalFile) write(contents *journalContents, hasCancellation bool) err
 		return err
 	}
 	file := journalFileContents{Version: nonceKeyJournalVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}
-	if hasCancellation {
+	if hasCancellation || len(contents.Records) == 0 {
 		file.Version = journalFormatVersion
 	} else if contents.isReleased() && !contents.IsClosed && len(contents.Payments) == 0 {
 		file.Version = releasedJournalVersion

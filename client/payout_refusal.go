@@ -40,6 +40,8 @@ func isReceiverRefusal(err error) bool {
 // markRefused only quotes refusal, as describeRefusal does.
 func (p *payoutState) markRefused(refusal error) {
 	p.refusal = fmt.Errorf("%w: %s", ErrPayoutRefused, refusal.Error())
+	// The journal forgets an earlier release's transaction too, which is dead by now.
+	p.Transaction = nil
 }
 
 // checkReceivers marks the unsigned payouts that an estimate refuses. It checks each once.

@@ -170,3 +170,15 @@ func TestForgottenReceiverIsNeverPaid(t *testing.T) {
 	_, err = connection.SignEnvelope(newContext(t), newRemoteSigner(0), client.Envelope{Calls: []client.Call{{Value: common.Big1}}})
 	require.ErrorContains(t, err, "zero address")
 }
+
+func TestFrozenReceiverBlocksNoPayoutOfAReleasedJournal(t *testing.T) {
+	t.Parallel()
+	p, records := newReleasedPayroll(t, 4)
+	p.cluster.servesEstimates = true
+	p.setFrozenPayouts(1)
+	p.requireOnlyRefused(1)
+	p.payouts[1].To = merchant
+	p.setFrozenPayouts()
+	p.finishAndRequirePaidOnce()
+	require.ErrorContains(t, p.executeReleased(records[1]), "nonce too low")
+}

@@ -12,6 +12,6 @@
 
 **client-113,** which a model testing payrolls with a void confirmed from a lead: only one rejected payout was signed again in each round, so 28 of 200 rows were paid in 30 s. All are now signed together.
 
-**Tests.** `client/payout_refusal_test.go`. The change for journals of an earlier release has no test of its own.
+**Tests.** `client/payout_refusal_test.go`.
 
 **Cost.** One estimate for each 256 payouts. A cancellation costs a fee and a few blocks, and the first also a second fee and nonce key. A journal with one has format version 5.

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,23 +21,32 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
-// replaceIndexKey changes a key in the index files of the bucket, and repairs the checksums of the pages.
+// replaceIndexKey changes a key in the index files of the bucket, each of one group, and leaves them well-formed.
 func (b *faultyBucket) replaceIndexKey(t *testing.T, key, replacement history.Key) {
 	const pageHeaderBytes, itemBytes = 16, 16
 	replacedCount := 0
 	for _, path := range b.findPaths(t, "index/*/*.index") {
 		contents, err := os.ReadFile(path)
 		require.NoError(t, err)
-		for page := range slices.Chunk(contents[:len(contents)/diskio.PageBytes*diskio.PageBytes], diskio.PageBytes) {
-			for item := range slices.Chunk(page[pageHeaderBytes:], itemBytes) {
-				if history.Key(binary.BigEndian.Uint64(item)) == key {
-					binary.BigEndian.PutUint64(item, uint64(replacement))
-					replacedCount++
-				}
-			}
-			binary.BigEndian.PutUint32(page, diskio.ComputeChecksum(page[4:]))
+		var items [][]byte
+		leafCount := len(contents)/diskio.PageBytes - 1
+		for leaf := range slices.Chunk(contents[:leafCount*diskio.PageBytes], diskio.PageBytes) {
+			encoded := leaf[pageHeaderBytes:][:itemBytes*binary.BigEndian.Uint32(leaf[4:])]
+			items = slices.AppendSeq(items, slices.Chunk(encoded, itemBytes))
 		}
-		require.NoError(t, os.WriteFile(path, contents, diskio.FileMode))
+		for _, item := range items {
+			if history.Key(binary.BigEndian.Uint64(item)) == key {
+				binary.BigEndian.PutUint64(item, uint64(replacement))
+				replacedCount++
+			}
+		}
+		slices.SortFunc(items, bytes.Compare)
+		blocks, _ := history.ParseRunName(filepath.Base(path))
+		require.NoError(t, diskio.WriteFile(path, func(file io.Writer) error {
+			return history.EncodeRun(file, blocks, 0, func(yield func([]byte, error) bool) {
+				yield(slices.Concat(items...), nil)
+			})
+		}))
 	}
 	require.Positive(t, replacedCount)
 }

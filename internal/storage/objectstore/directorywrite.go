@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,13 +76,26 @@ func (d directoryBucket) Put(ctx context.Context, key string, upload Upload) err
 	if err != nil {
 		return err
 	}
-	defer d.discardFile(ctx, file)
+	// A worker may outlive its call, so each waits for the one before it.
+	var fileMutex sync.Mutex
+	useFile := func(ctx context.Context, call func() error) error {
+		return d.runCall(ctx, func() error {
+			fileMutex.Lock()
+			defer fileMutex.Unlock()
+			return call()
+		})
+	}
+	defer func() {
+		// What a hung mount keeps is left to DeleteAbandonedUploads.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
+		defer cancel()
+		_ = useFile(ctx, func() error { return errors.Join(file.Close(), os.Remove(file.Name())) })
+	}()
 	var fileBytes int64
 	buffered := bufio.NewWriterSize(diskio.WriterFunc(func(data []byte) (int, error) {
-		// The worker may outlive this call.
 		copied, offset := slices.Clone(data), fileBytes
 		fileBytes += int64(len(data))
-		err := d.runCall(ctx, func() error { return diskio.Disk{}.WriteSmoothly(file, copied, offset) })
+		err := useFile(ctx, func() error { return diskio.Disk{}.WriteSmoothly(file, copied, offset) })
 		if err != nil {
 			return 0, err
 		}
@@ -93,7 +107,7 @@ func (d directoryBucket) Put(ctx context.Context, key string, upload Upload) err
 	if err := buffered.Flush(); err != nil {
 		return err
 	}
-	return d.runCall(ctx, func() error {
+	return useFile(ctx, func() error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
@@ -102,13 +116,6 @@ func (d directoryBucket) Put(ctx context.Context, key string, upload Upload) err
 		}
 		return diskio.SyncPath(filepath.Dir(file.Name()))
 	})
-}
-
-// discardFile closes a temporary file and removes its name. What a hung mount keeps is left to DeleteAbandonedUploads.
-func (d directoryBucket) discardFile(ctx context.Context, file *os.File) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
-	defer cancel()
-	_ = d.runCall(ctx, func() error { return errors.Join(file.Close(), os.Remove(file.Name())) })
 }
 
 // publishFile makes the file at temporaryPath the object at key. On a file system without hard links or locks, only the

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
@@ -234,4 +235,23 @@ func TestOnlyOldTemporaryFilesAreDeleted(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(root, "a/b/*"))
 	require.NoError(t, err)
 	require.Equal(t, []string{filepath.Join(root, "a/b/new.tmp"), filepath.Join(root, "a/b/object")}, paths)
+}
+
+// The race detector reports a file that is closed while a worker still writes it.
+func TestCanceledUploadToADirectoryLeavesNoPartOfIt(t *testing.T) {
+	bucket, root := openDirectory(t)
+	contents := make([]byte, 1<<20)
+	for index := range 100 {
+		ctx, cancel := context.WithCancel(t.Context())
+		upload := objectstore.Upload{ByteCount: objectstore.UnknownSize, Write: func(output io.Writer) error {
+			time.AfterFunc(time.Duration(index)*10*time.Microsecond, cancel)
+			for {
+				if _, err := output.Write(contents); err != nil {
+					return err
+				}
+			}
+		}}
+		require.ErrorIs(t, bucket.Put(ctx, "canceled", upload), context.Canceled)
+	}
+	require.NoFileExists(t, filepath.Join(root, "canceled"))
 }

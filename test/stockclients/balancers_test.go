@@ -80,6 +80,9 @@ func TestBalancers(t *testing.T) {
 	})
 	t.Run("paused gateway", func(t *testing.T) { c.testPausedGateway(t, balancers) })
 	t.Run("a gateway is cut off with one producer", func(t *testing.T) { c.testStaleGateway(t, balancers) })
+	t.Run("paused gateway without a quorum", func(t *testing.T) {
+		c.testPausedGatewayWithoutAQuorum(t, balancers["nginx"])
+	})
 	t.Run("one producer left", func(t *testing.T) { c.testBalancersWithOneProducerLeft(t, balancers) })
 }
 

@@ -46,3 +46,23 @@ func (c *cluster) testPausedGateway(t *testing.T, balancers map[string]string) {
 	}
 	c.WaitUntilPreconfirming()
 }
+
+// testPausedGatewayWithoutAQuorum requires that a call which the other gateways hand back does not wait for the paused one.
+func (c *cluster) testPausedGatewayWithoutAQuorum(t *testing.T, balancerURL string) {
+	c.Fault("pause", "gateway-0,producer-0,producer-1")
+	defer c.WaitUntilPreconfirming()
+	defer c.Fault("resume", "gateway-0,producer-0,producer-1")
+	for _, address := range c.ListRPCURLs("gateway")[1:] {
+		c.waitUntilStale(t, address)
+	}
+	var group sync.WaitGroup
+	for range 8 * balancedGatewayCount {
+		group.Go(func() {
+			startTime := time.Now()
+			assert.True(t, postCall(t, balancerURL, "eth_blockNumber").Get("result").Exists())
+			// The first attempt may go to the paused gateway. A second one there would take at least as long.
+			assert.Less(t, time.Since(startTime), viemTimeout*3/2)
+		})
+	}
+	group.Wait()
+}

@@ -18,6 +18,8 @@ const (
 	requestStartHeader = "X-Request-Start"
 	// requestIDHeader differs for each request of a client, and is the same in all of a balancer's attempts at it.
 	requestIDHeader = "Zanzibar-Request-Id"
+	// probeMethod is the HTTP method with which a balancer without health checks asks for the level of failoverHeader.
+	probeMethod = "PROBE"
 	// maxProxyDelay bounds the effect of a balancer's wrong clock.
 	maxProxyDelay = time.Minute
 )
@@ -95,6 +97,16 @@ func parseProxyState(header *fasthttp.RequestHeader, path apiPath) (state proxyS
 
 func (s *session) isBelowRequiredLevel() bool {
 	return s.proxy.requiredLevel > LevelCutOff && s.server.getServiceLevel() < s.proxy.requiredLevel
+}
+
+// answerProbe gives an error status in both cases, because nginx passes any other to its client. Status 405 is also
+// the answer of a release without probes. nginx keeps the connection only if the body is empty.
+func (s *session) answerProbe(request *fasthttp.RequestCtx) {
+	request.SetStatusCode(fasthttp.StatusMethodNotAllowed)
+	if s.isBelowRequiredLevel() {
+		request.SetStatusCode(fasthttp.StatusServiceUnavailable)
+	}
+	closeIfBodyUnread(request)
 }
 
 // ProxyDelay returns how long a balancer had held the call's HTTP request when it arrived, or 0.

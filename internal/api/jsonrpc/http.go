@@ -79,6 +79,8 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	case request.IsGet() || request.IsHead():
 		request.SetBodyString("Zanzibar JSON-RPC: send a POST request or open a WebSocket.\n")
 		closeIfBodyUnread(request)
+	case string(request.Method()) == probeMethod:
+		session.answerProbe(request)
 	default:
 		refuseHTTP(request, fasthttp.StatusMethodNotAllowed, "send a POST request or open a WebSocket")
 	}

@@ -203,8 +203,8 @@ func printValidProof(output io.Writer, paymentProof *proof.PaymentProof, isMemoU
 		}
 	}
 	if isMemoUnproven {
-		fmt.Fprintf(output, "A block of protocol version 2 may record other bytes as the memo. To prove the memo, run: "+
-			"zanzibar verify %s\n", claim.TransactionHash)
+		fmt.Fprintf(output, "A block of protocol version 2 may record other bytes as the memo. To prove it, run this, "+
+			"on a private chain with the payer's or an operator's token: zanzibar verify %s\n", claim.TransactionHash)
 	}
 }
 

@@ -21,7 +21,7 @@ type RecoveredChain struct {
 	SnapshotHeight uint64
 	// OldestBlock is the first block that any producer retains.
 	OldestBlock uint64
-	// VisitBlocks passes the final blocks after the snapshot to its argument, in order.
+	// VisitBlocks passes the final blocks that the archive may lack to its argument, in order.
 	VisitBlocks          func(func(*chain.Block) error) error
 	Certificates         []chain.BlockCertificates
 	FinalityCertificates []chain.FinalityCertificate

@@ -64,10 +64,12 @@ type Summary struct {
 	OldestBlock uint64               `json:"oldestBlock"`
 	Changes     []chain.ConfigChange `json:"changes"`
 
-	Blocks        history.Coverage `json:"blocks,omitempty"`
-	IsStorage     bool             `json:"isStorage,omitempty"`
-	HasStorage    bool             `json:"hasStorage,omitempty"`
-	HasFailedRead bool             `json:"hasFailedRead,omitempty"`
+	Blocks          history.Coverage `json:"blocks,omitempty"`
+	RetentionFloor  uint64           `json:"retentionFloor,omitempty"`
+	RetentionBlocks uint64           `json:"retentionBlocks,omitempty"`
+	IsStorage       bool             `json:"isStorage,omitempty"`
+	HasStorage      bool             `json:"hasStorage,omitempty"`
+	HasFailedRead   bool             `json:"hasFailedRead,omitempty"`
 }
 
 // BackupSource is the Summary.Source of a backup.

@@ -132,6 +132,9 @@ func (e Evidence) applyToProducer(
 	if err := checkPeers(ctx, node, plan.Generation); err != nil {
 		return err
 	}
+	if err := checkStorageIsIdle(ctx, node, plan); err != nil {
+		return err
+	}
 	if err := errors.Join(directory.RaiseVersion(), directory.Invalidate()); err != nil {
 		return err
 	}

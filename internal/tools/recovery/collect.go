@@ -6,6 +6,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -197,7 +198,21 @@ func (c *collector) addProducer(node *config.Node, directory *datadir.Directory)
 	if err := c.addSnapshot(snapshots); err != nil {
 		return err
 	}
-	return c.addArchive(directory.ArchivePath())
+	if err := c.addArchive(directory.ArchivePath()); err != nil {
+		return err
+	}
+	c.RetentionFloor, c.RetentionBlocks = c.findRetentionFloor(directory), node.RetentionBlocks
+	return nil
+}
+
+// findRetentionFloor follows addArchive. A producer without a final block says nothing about the history.
+func (c *collector) findRetentionFloor(directory *datadir.Directory) uint64 {
+	if c.Final.Block == 0 {
+		return 0
+	}
+	// Without a floor, as after a restore, the blocks before the oldest count as pruned.
+	manifest, _ := history.OpenManifest(directory.ArchivePath(), diskio.Disk{}, history.Manifest{})
+	return cmp.Or(manifest.Get().Floor, c.OldestBlock, c.Snapshot.Block+1)
 }
 
 // addSnapshot copies the first of paths that is intact.

@@ -164,3 +164,34 @@ func subtractStoredBlocks(
 	}
 	return missing, nil
 }
+
+// checkStorageIsIdle fails if the object storage has gained a final block beyond the plan. The chain that wrote it is
+// still running, as in a rehearsal with its history_url, and the recovered one would replace its objects.
+func checkStorageIsIdle(ctx context.Context, node *config.Node, plan *planner.Plan) error {
+	if node.HistoryURL == "" || !plan.KnowsStorageHeight() {
+		return nil
+	}
+	storage, err := node.OpenHistory()
+	if err != nil {
+		return err
+	}
+	verifier, err := chain.NewVerifier(node.Genesis)
+	if err != nil {
+		return err
+	}
+	verifier.SetChanges(plan.Changes)
+	later, err := storage.ListBlocks(ctx, plan.Height+1, 1)
+	if err != nil {
+		return fmt.Errorf("look for blocks after the plan in the object storage: %w", err)
+	} else if len(later) == 0 {
+		return nil
+	}
+	block, err := storage.ReadBlock(ctx, later[0].First, verifier)
+	if errors.Is(err, coldstore.ErrCorrupt) || err == nil && len(block.Proofs.Finality.Signatures) == 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("the object storage has received final block %d since it was collected, so another cluster "+
+		"writes it; stop that and plan again, or give this one another history_url", block.Seal.Block)
+}

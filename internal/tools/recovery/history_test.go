@@ -20,6 +20,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
+	"github.com/zamora-pay/zanzibar/internal/storage/coldstore"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
@@ -114,20 +115,52 @@ func TestAllBlocksAfterALostObjectAreCollected(t *testing.T) {
 	const height = detachedPageBlockCount + 10
 	d := createDisks(t)
 	d.branch.SealUntil(height + 1)
-	node := d.nodes["producer-0"]
-	node.HistoryURL = "file://" + t.TempDir()
-	storage, err := node.OpenHistory()
-	require.NoError(t, err)
-	withoutLimit := func(output io.Writer) io.Writer { return output }
-	require.NoError(t, storage.PutSnapshot(t.Context(), node.GenesisAccountsFile, withoutLimit))
-	segments := d.writeBlocks(t.TempDir(), d.branch.Blocks[1:])
 	// The brokers have the first blocks.
-	for number := uint64(3); number <= height; number++ {
-		copied, err := segments.PlanCopy(history.Range{First: number, Last: number}, nil)
-		require.NoError(t, err)
-		require.NoError(t, storage.PutBlock(t.Context(), copied, ""))
-	}
-	_, err = d.evidence.CollectHistory(t.Context(), node)
+	d.uploadBlocks(d.createStorage(), 3)
+	_, err := d.evidence.CollectHistory(t.Context(), d.nodes["producer-0"])
 	require.NoError(t, err)
 	require.EqualValues(t, height, d.fenceAndPlan().KeptBlock)
+}
+
+// createStorage gives producer-0 an object storage with the opening balances.
+func (d *disks) createStorage() *coldstore.Store {
+	node := d.nodes["producer-0"]
+	node.HistoryURL = "file://" + d.TempDir()
+	storage, err := node.OpenHistory()
+	require.NoError(d, err)
+	withoutLimit := func(output io.Writer) io.Writer { return output }
+	require.NoError(d, storage.PutSnapshot(d.Context(), node.GenesisAccountsFile, withoutLimit))
+	return storage
+}
+
+// uploadBlocks stores the blocks of the branch from first on, with one finality signature each.
+func (d *disks) uploadBlocks(storage *coldstore.Store, first uint64) {
+	segments := d.writeBlocks(d.TempDir(), d.branch.Blocks[first:])
+	for _, block := range d.branch.Blocks[first:] {
+		only := history.Range{First: block.Number(), Last: block.Number()}
+		copied, err := segments.PlanCopy(only, func(proofs []history.BlockProofs) {
+			proofs[0].Finality = d.network.SignFinality(chain.SummarizeBlock(block.SealEntry()), 0)
+		})
+		require.NoError(d, err)
+		require.NoError(d, storage.PutBlock(d.Context(), copied, ""))
+	}
+}
+
+func TestPlanIsNotAppliedWhileAnotherClusterWritesTheStorage(t *testing.T) {
+	d := createDisks(t)
+	node, storage := d.loadKeys(), d.createStorage()
+	d.uploadBlocks(storage, 1)
+	_, err := d.evidence.CollectHistory(t.Context(), node)
+	require.NoError(t, err)
+	d.fenceAndPlan()
+	d.branch.SealUntil(10)
+	d.uploadBlocks(storage, 4)
+	_, err = d.evidence.Apply(t.Context(), node, testTime)
+	require.ErrorContains(t, err, "another cluster writes it")
+
+	_, err = d.evidence.CollectHistory(t.Context(), node)
+	require.NoError(t, err)
+	require.EqualValues(t, 9, d.fenceAndPlan().KeptBlock)
+	_, err = d.evidence.Apply(t.Context(), node, testTime)
+	require.NoError(t, err)
 }

@@ -130,6 +130,7 @@ func (e Evidence) usePlan(genesis *chain.Genesis, file *planFile, use func(*plan
 			FinalityCertificates: opened.FinalityCertificates, OldestBlock: opened.OldestBlock, Store: opened,
 			FencedAt: opened.FencedAt, Blocks: opened.Blocks, IsStorage: opened.IsStorage,
 			HasStorage: opened.HasStorage, HasFailedRead: opened.HasFailedRead,
+			RetentionFloor: opened.RetentionFloor, RetentionBlocks: opened.RetentionBlocks,
 		}
 		if opened.Source != evidencefile.BackupSource {
 			if source.Node, err = wire.ParseNodeID(opened.Source); err != nil || source.Node.Role == wire.RoleVerifier {

@@ -26,6 +26,8 @@ type Plan struct {
 	// root and best are elements of path, which ends at the tip.
 	root, best *vertex
 	path       path
+	// earlier holds the entries of RegainedBlocks, in order.
+	earlier path
 	// lastSeal is the newest seal of path, and openEntries follow it. openRoots are the roots of their block.
 	lastSeal    *chain.Entry
 	openEntries []*chain.Entry

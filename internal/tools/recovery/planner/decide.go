@@ -31,13 +31,16 @@ func (p *Plan) decide() (err error) {
 	if p.Generation, err = in.selectGeneration(usedGeneration); err != nil {
 		return err
 	}
+	if err := p.describeHistory(); err != nil {
+		return err
+	}
 	if err := p.checkLosses(); err != nil {
 		return err
 	}
 	if err := p.scheduleLostChanges(); err != nil {
 		return err
 	}
-	p.describeHistory()
+
 	p.describeEntries()
 	p.describeCertificates()
 	p.describeSources(usedGeneration)
@@ -94,6 +97,9 @@ func (p *Plan) checkLosses() error {
 	for _, loss := range p.input.listUnreadSources() {
 		addLoss(ErrUnreadSource, loss)
 	}
+	if len(p.MissingBlocks) > 0 {
+		addLoss(ErrGap, Loss{Evidence: "no source has the final " + FormatBlocks(p.MissingBlocks)})
+	}
 	var trusted, uncertified *vertex
 	for _, v := range p.graph.ordered {
 		switch {
@@ -142,7 +148,7 @@ func (p *Plan) checkLosses() error {
 		holder := uncertified.copies[0].source.GetName()
 		addLoss(cause, Loss{Evidence: holder + " holds a seal", Position: uncertified.position, IsUnproven: true})
 	}
-	if reason == nil || p.input.AcceptLossAfter != nil && *p.input.AcceptLossAfter <= p.KeptBlock {
+	if reason == nil || p.input.AcceptLossAfter != nil && *p.input.AcceptLossAfter <= p.getLosslessHeight() {
 		return nil
 	}
 	remedy := "collect more evidence"
@@ -159,7 +165,7 @@ func (p *Plan) checkLosses() error {
 		losses = append(losses, p.Losses[index].String())
 	}
 	return fmt.Errorf("%w: %s, and the recovered chain ends after block %d; %s, or give --accept-loss-after %d",
-		reason, strings.Join(losses, ", "), p.KeptBlock, remedy, p.KeptBlock)
+		reason, strings.Join(losses, ", "), p.KeptBlock, remedy, p.getLosslessHeight())
 }
 
 // selectHigher returns the vertex of higher rank. first may be nil.

@@ -182,8 +182,11 @@ func (p *Plan) buildVoidBlocks(target Producer) []*chain.Entry {
 	return built
 }
 
-// VisitFinalBlocks passes each block after Base and up to Final to visit, in order.
+// VisitFinalBlocks passes RegainedBlocks, and each block after Base and up to Final, to visit, in order.
 func (p *Plan) VisitFinalBlocks(visit func(*chain.Block) error) error {
+	if err := p.visitEarlierBlocks(visit); err != nil {
+		return err
+	}
 	final := p.path[:p.path.getIndex(p.Final.Sequence)+1]
 	return final.visitBlocks(func(entries []*chain.Entry, isSealed bool) error {
 		if !isSealed {
@@ -205,7 +208,7 @@ func (p *Plan) ListCertificates() []chain.BlockCertificates {
 		}
 	}
 	slices.Reverse(listed)
-	return listed
+	return append(p.listEarlierCertificates(), listed...)
 }
 
 // ListFinalityCertificates returns those of the blocks of VisitFinalBlocks that the evidence holds, in order.

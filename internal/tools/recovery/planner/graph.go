@@ -32,6 +32,8 @@ type vertex struct {
 	kind       chain.Kind
 	producer   uint8
 	isSolo     bool
+	// isFirstOfBlock is set for the child of a seal.
+	isFirstOfBlock bool
 	// copies have distinct signatures. If isSigned is set, the first is valid.
 	copies []entryCopy
 	// isTrusted is set if a trusted source holds the entry or a valid descendant, or if a certificate covers it.
@@ -51,6 +53,13 @@ type vertex struct {
 	// summary and hasVoidMark are set for a connected seal.
 	summary     *chain.BlockSummary
 	hasVoidMark bool
+}
+
+func newVertex(entry *chain.Entry) *vertex {
+	return &vertex{
+		position: entry.Position(), parentHash: entry.Parent, kind: entry.Kind, producer: entry.Producer,
+		isSolo: entry.Solo, isFirstOfBlock: entry.Offset == 0,
+	}
 }
 
 func (v *vertex) isUsable() bool { return v.keys != nil && v.defect == nil }
@@ -162,10 +171,7 @@ func (g *graph) addSource(source *Source, isTrusted bool) error {
 				return fmt.Errorf("%w: more than %d follow block %d; collect a newer backup",
 					ErrTooManyEntries, maxEntryCount, g.base.position.Block)
 			}
-			v = &vertex{
-				position: entry.Position(), parentHash: entry.Parent, kind: entry.Kind, producer: entry.Producer,
-				isSolo: entry.Solo,
-			}
+			v = newVertex(entry)
 			g.vertices[entry.Hash] = v
 		}
 		v.isTrusted = v.isTrusted || isTrusted

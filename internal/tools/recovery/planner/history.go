@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -10,7 +11,7 @@ import (
 	archived "github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
-// The evidence holds no block up to the base. Those stay where they are, so the plan says where that is.
+// The evidence holds few of the blocks up to the base. Those stay where they are, so the plan says where that is.
 
 // HistoryReport describes the blocks up to the base that one producer had at its last collection.
 type HistoryReport struct {
@@ -26,8 +27,8 @@ func (p *Plan) isOnChain(final chain.Position) bool {
 	return final.Block < p.Base.Block && isSameGeneration || p.path.contains(final)
 }
 
-// describeHistory sets BackupBlocks and SoleCopies.
-func (p *Plan) describeHistory() {
+// describeHistory sets SoleCopies, BackupBlocks, RegainedBlocks and MissingBlocks.
+func (p *Plan) describeHistory() error {
 	upToBase := archived.Coverage{{First: 1, Last: p.Base.Block}}
 	byNode := map[wire.NodeID]archived.Coverage{}
 	for _, source := range p.input.Sources {
@@ -55,10 +56,47 @@ func (p *Plan) describeHistory() {
 		}
 	}
 	p.BackupBlocks = inBackups.Subtract(onReturning)
-	if len(onProducers) > 0 {
-		// The retention has deleted the blocks before the producers' oldest.
-		p.BackupBlocks = p.BackupBlocks.Intersect(archived.Coverage{{First: onProducers[0].First, Last: p.Base.Block}})
+	floor, isKnown := p.findRetentionFloor()
+	retained := archived.Coverage{{First: floor, Last: p.Base.Block}}.Intersect(upToBase)
+	if !isKnown {
+		return nil
 	}
+	p.BackupBlocks = p.BackupBlocks.Intersect(retained)
+	lacking := retained.Subtract(onReturning.Merge(inBackups))
+	if err := p.traceEarlierBlocks(lacking); err != nil {
+		return err
+	}
+	if len(p.RegainedBlocks) > 0 {
+		p.OldestBlock = min(p.OldestBlock, p.RegainedBlocks[0].First)
+	}
+	p.MissingBlocks = lacking.Subtract(onProducers.Merge(p.RegainedBlocks).Merge(p.listStoredBlocks()))
+	return nil
+}
+
+// findRetentionFloor returns the oldest block that any producer should have, if the evidence of one says that.
+func (p *Plan) findRetentionFloor() (floor uint64, isKnown bool) {
+	floor = math.MaxUint64
+	for _, source := range p.input.Sources {
+		if source.RetentionFloor == 0 || !p.isOnChain(source.Final) {
+			continue
+		}
+		own := source.RetentionFloor
+		if source.RetentionBlocks > 0 && p.Final.Block > source.RetentionBlocks {
+			own = max(own, p.Final.Block-source.RetentionBlocks+1)
+		}
+		floor, isKnown = min(floor, own), true
+	}
+	return floor, isKnown
+}
+
+// listStoredBlocks returns the blocks that the object storage should have. Its scrub reports those that it lacks.
+func (p *Plan) listStoredBlocks() (stored archived.Coverage) {
+	for _, source := range p.input.Sources {
+		if source.IsStorage {
+			stored = stored.Merge(archived.Coverage{{Last: source.Snapshot.Block}}).Merge(source.Blocks)
+		}
+	}
+	return stored
 }
 
 // ListRequiredBlocks returns the blocks up to the base that the archive of a producer must hold, because the chain
@@ -75,11 +113,18 @@ func (p *Plan) ListRequiredBlocks(node wire.NodeID) (fromBackup, soleCopies arch
 	return nil, soleCopies
 }
 
+func (in *Input) hasCollectedStorage() bool {
+	return slices.ContainsFunc(in.Sources, func(source *Source) bool { return source.IsStorage })
+}
+
+// KnowsStorageHeight reports whether the object storage had no valid block above Height when it was collected.
+func (p *Plan) KnowsStorageHeight() bool { return p.input.hasCollectedStorage() && !p.IsHeightLimited }
+
 // listUnreadSources returns a loss for each source that may hold more than the evidence does.
 func (in *Input) listUnreadSources() (losses []Loss) {
 	isConfigured := slices.ContainsFunc(in.Sources, func(source *Source) bool { return source.HasStorage })
-	isCollected := slices.ContainsFunc(in.Sources, func(source *Source) bool { return source.IsStorage })
-	if (in.HasStorage || isConfigured) && !isCollected && !in.OmitsStorage {
+
+	if (in.HasStorage || isConfigured) && !in.hasCollectedStorage() && !in.OmitsStorage {
 		losses = append(losses, Loss{Evidence: "the object storage is not collected", IsUnproven: true})
 	}
 	for _, node := range in.listNodes() {

@@ -81,6 +81,9 @@ type Source struct {
 	OldestBlock uint64
 	// Blocks is the final blocks of a producer's archive or of a backup, also those up to Snapshot.
 	Blocks archived.Coverage
+	// RetentionFloor is the first block that a producer with an archive has or is to copy. It is 0 for other sources.
+	// RetentionBlocks is its setting, which moves that floor with the chain.
+	RetentionFloor, RetentionBlocks uint64
 	// IsStorage is set for the object storage, which is like a backup that is final only as far as certificates show.
 	IsStorage bool
 	// HasStorage is set for a producer that has one in its configuration.

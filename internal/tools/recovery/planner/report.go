@@ -25,6 +25,10 @@ type Report struct {
 	// BackupBlocks holds the blocks up to Base that a backup has and no producer.
 	BackupBlocks archived.Coverage `json:"backupBlocks,omitempty"`
 	SoleCopies   []HistoryReport   `json:"soleCopies,omitempty"`
+	// RegainedBlocks holds the retained blocks up to Base that only the evidence has, and MissingBlocks those that
+	// nothing has.
+	RegainedBlocks archived.Coverage `json:"regainedBlocks,omitempty"`
+	MissingBlocks  archived.Coverage `json:"missingBlocks,omitempty"`
 	// KeptBlock is the newest sealed block of Best.
 	KeptBlock uint64 `json:"keptBlock"`
 	// Height is the block up to which each producer seals blocks with a void mark on Tip.
@@ -49,6 +53,14 @@ type Report struct {
 	WitnessCount int `json:"witnessCount"`
 	// KeepsPreconfirmations is the guarantee: every preconfirmation that was not void before is kept.
 	KeepsPreconfirmations bool `json:"keepsPreconfirmations"`
+}
+
+// getLosslessHeight returns the block up to which the chain lacks nothing that it retains.
+func (r *Report) getLosslessHeight() uint64 {
+	if len(r.MissingBlocks) > 0 {
+		return r.MissingBlocks[0].First - 1
+	}
+	return r.KeptBlock
 }
 
 // SourceReport describes one node, or the backups.
@@ -147,6 +159,9 @@ func (r *Report) String() string {
 	for _, sole := range r.SoleCopies {
 		addLine("  History that no other producer has: %s on %s", FormatBlocks(sole.Blocks), sole.Name)
 	}
+	if len(r.RegainedBlocks) > 0 {
+		addLine("  History taken from the evidence: %s", FormatBlocks(r.RegainedBlocks))
+	}
 	if len(r.BackupBlocks) > 0 {
 		addLine("  History that only a backup has: %s. Restore it on the lost producers.", FormatBlocks(r.BackupBlocks))
 	}
@@ -154,7 +169,8 @@ func (r *Report) String() string {
 		addLine("Guarantee: every preconfirmation is kept.")
 		addLine("A block after %d is lost if it became final before a surviving node had its seal.", r.KeptBlock)
 	} else {
-		addLine("Guarantee: none after block %d. Later preconfirmations and final blocks may be lost.", r.KeptBlock)
+		addLine("Guarantee: none after block %d. Later preconfirmations and final blocks may be lost.",
+			r.getLosslessHeight())
 		addLine("Fenced brokers whose original disk reaches back to the root: %d.", r.WitnessCount)
 	}
 	return text.String()

@@ -52,7 +52,7 @@ func TestHistoryOfABackupIsRequiredOfTheLostProducers(t *testing.T) {
 	s, branch := newScenario(t)
 	addBlocks(branch, 3)
 	s.setSurvivor(branch)
-	s.survivor.Blocks = archived.Coverage{{First: 2, Last: 3}}
+	s.survivor.Blocks, s.survivor.RetentionFloor = archived.Coverage{{First: 2, Last: 3}}, 2
 	addBlocks(branch, 4)
 	s.addBackup(branch)
 	plan := s.requirePlan()
@@ -112,4 +112,41 @@ func TestAbandonedSoloBlockOfTheStorageIsNotFinal(t *testing.T) {
 	addEntries(abandoned.Entries[1:], storage)
 	s.AcceptLossAfter = new(uint64(2))
 	require.Equal(t, branch.Head().Position(), s.requirePlan().Tip)
+}
+
+// The survivor has downloaded the snapshot of block 9, and has copied only the first two blocks.
+func TestBlocksBelowTheBaseAreTakenFromTheEvidence(t *testing.T) {
+	s, branch := newScenario(t)
+	addBlocks(branch, 4)
+	windowStart := len(branch.Entries)
+	seal := addBlocks(branch, 5)
+	s.survivor.Store = &MemoryStore{Ledger: branch.CloneAccounts(), Seal: seal}
+	s.survivor.Snapshot, s.survivor.Final = seal.Position(), seal.Position()
+	s.survivor.Blocks, s.survivor.RetentionFloor = archived.Coverage{{First: 1, Last: 2}}, 1
+	addBlocks(branch, 1)
+	addEntries(branch.Entries[windowStart+1:], s.brokers...)
+	s.requireRefusal(ErrGap, "no source has the final blocks 3 to 5")
+	s.survivor.RetentionBlocks = 4
+	require.Empty(t, s.requirePlan().Losses, "the retention has passed them")
+	s.survivor.RetentionBlocks = 0
+	s.AcceptLossAfter = new(uint64(10))
+	s.requireRefusal(ErrGap, "--accept-loss-after 2")
+	s.AcceptLossAfter = new(uint64(2))
+	require.Contains(t, s.requirePlan().String(), "Guarantee: none after block 2.")
+
+	s.AcceptLossAfter = nil
+	for _, entry := range branch.Entries[1 : windowStart+1] {
+		addEntries([]*chain.Entry{resign(t, entry, chain.NullSigner{}), entry}, s.gateway)
+	}
+	certificate := s.certify(branch.Entries[windowStart])
+	s.gateway.Certificates = []*chain.Certificate{certificate}
+	plan := s.requirePlan()
+	require.True(t, plan.KeepsPreconfirmations)
+	var visited []*chain.Block
+	require.NoError(t, plan.VisitFinalBlocks(func(block *chain.Block) error {
+		visited = append(visited, block)
+		return nil
+	}))
+	require.Equal(t, chain.MustEncodeRLP(branch.Blocks[3:10]), chain.MustEncodeRLP(visited))
+	require.Equal(t, []chain.BlockCertificates{{Block: 5, Attached: certificate}}, plan.ListCertificates())
 }

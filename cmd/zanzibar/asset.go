@@ -40,10 +40,11 @@ func newCreateAssetCommand() *cobra.Command {
 	var name, symbol, issuer string
 	var decimals uint8
 	command := newCallCommand(&cobra.Command{
-		Use:     "create --name NAME --symbol SYMBOL --decimals N --issuer ACCOUNT",
-		Short:   "Create an asset, as the chain's authority, and print its address",
-		Example: "  zanzibar asset create --name 'US dollar' --symbol USD --decimals 2 --issuer 0",
-		Args:    cobra.NoArgs,
+		Use:   "create --name NAME --symbol SYMBOL --decimals N --issuer ACCOUNT",
+		Short: "Create an asset, as the chain's authority, and print its address after \"asset\"",
+		Example: "  USD=$(zanzibar asset create --name 'US dollar' --symbol USD --decimals 2 --issuer 0 |\n" +
+			"    awk '$1 == \"asset\" { print $2 }')",
+		Args: cobra.NoArgs,
 	}, func(parser *argumentParser, _ []string) client.Call {
 		return client.NewCreateAssetCall(name, symbol, decimals, parser.parseAccount("--issuer", issuer))
 	})

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -427,7 +428,7 @@ func (f *changeFlags) newListCommand() *cobra.Command {
 					return changefile.Encode(command.OutOrStdout(), schedule.Changes)
 				}
 				for index, change := range schedule.Changes {
-					fmt.Fprintf(command.OutOrStdout(), "%d. %s (approved by producer-%d and producer-%d)\n", index+1, &change, change.Approvals[0].Producer, change.Approvals[1].Producer)
+					fmt.Fprintf(command.OutOrStdout(), "%d. %s (approved by %s)\n", index+1, &change, formatApprovers(&change))
 				}
 				if len(schedule.Changes) == 0 {
 					fmt.Fprintln(command.OutOrStdout(), "The chain has the configuration of its genesis.")
@@ -438,4 +439,13 @@ func (f *changeFlags) newListCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print the file that \"zanzibar verify --changes\" and merchants' verifiers take")
 	return command
+}
+
+// formatApprovers lists the producers that have approved change, which has a quorum of at least two.
+func formatApprovers(change *chain.ConfigChange) string {
+	var names []string
+	for _, approval := range change.Approvals {
+		names = append(names, fmt.Sprintf("producer-%d", approval.Producer))
+	}
+	return strings.Join(names[:len(names)-1], ", ") + " and " + names[len(names)-1]
 }

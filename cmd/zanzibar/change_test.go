@@ -46,3 +46,10 @@ func TestProposalNeedsAKeyThatHasAPrivateKey(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeListNamesEveryApprover(t *testing.T) {
+	change := &chain.ConfigChange{Approvals: []chain.Approval{{Producer: 0}, {Producer: 2}}}
+	assert.Equal(t, "producer-0 and producer-2", formatApprovers(change))
+	change.Approvals = append(change.Approvals, chain.Approval{Producer: 4})
+	assert.Equal(t, "producer-0, producer-2 and producer-4", formatApprovers(change))
+}

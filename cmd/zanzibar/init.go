@@ -100,12 +100,18 @@ func newAddNodeCommand(role wire.Role, directory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if site := deployment.Topology.Producers[0].Site; site != "" && machine.Site == "" {
+				return fmt.Errorf("the topology names sites, so give the new machine's, such as --site %s", site)
+			}
 			node, err := deployment.AddNode(role, machine)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %s.\n", provision.GetBundlePath(*directory, node), machine.Host)
-			if role == wire.RoleVerifier || machine.IsLight || deployment.Topology.HasClusterPort(node) {
+			if machine.IsLight {
+				fmt.Fprintln(command.OutOrStdout(), "If it is the first light gateway, run restart_nodes $(list_replicas) "+
+					"before you start it, so that they open their cluster ports.")
+			} else if role == wire.RoleVerifier || deployment.Topology.HasClusterPort(node) {
 				fmt.Fprintf(command.OutOrStdout(), "Copy each gateway's new %s to its machine, and restart the gateways one at a time.\n", provision.ConfigurationName)
 			}
 			return nil

@@ -26,8 +26,8 @@ var errLinkFull = Errorf(CodeUnavailable, "the calls of one light gateway exceed
 
 // ServeLightGateways is Serve for the connections of light gateways, which config authenticates. One with
 // callProtocol carries calls, and any other is a client's WebSocket. Either may name its client. All other rules
-// and limits are those of the public API.
-func (s *Server) ServeLightGateways(listener net.Listener, config *tls.Config) error {
+// and limits are those of the public API. watch is called with each connection after its handshake, and may close it.
+func (s *Server) ServeLightGateways(listener net.Listener, config *tls.Config, watch func(*tls.Conn)) error {
 	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
 	for linkNumber := uint64(1); ; linkNumber++ {
 		accepted, err := listener.Accept()
@@ -37,14 +37,17 @@ func (s *Server) ServeLightGateways(listener net.Listener, config *tls.Config) e
 		if err != nil {
 			return err
 		}
-		go s.serveLightGateway(tls.Server(accepted, config), linkNumber)
+		go s.serveLightGateway(tls.Server(accepted, config), linkNumber, watch)
 	}
 }
 
-func (s *Server) serveLightGateway(conn *tls.Conn, linkNumber uint64) {
+func (s *Server) serveLightGateway(conn *tls.Conn, linkNumber uint64, watch func(*tls.Conn)) {
 	ctx, cancel := context.WithTimeout(s.draining, linkHandshakeTimeout)
 	err := conn.HandshakeContext(ctx)
 	cancel()
+	if err == nil {
+		watch(conn)
+	}
 	switch {
 	case err != nil:
 		_ = conn.Close()

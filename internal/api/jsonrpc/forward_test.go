@@ -90,7 +90,9 @@ func startTestReplica(t *testing.T, name string, options Options) *testReplica {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config := &tls.Config{Certificates: certified.TLS.Certificates, NextProtos: ReplicaProtocols}
-	go func() { _ = replica.ServeLightGateways(pausableListener{listener, &replica.paused}, config) }()
+	go func() {
+		_ = replica.ServeLightGateways(pausableListener{listener, &replica.paused}, config, func(*tls.Conn) {})
+	}()
 	replica.Replica = Replica{Name: name, Dial: func(ctx context.Context, protocol string) (net.Conn, error) {
 		dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}}}
 		return dialer.DialContext(ctx, "tcp", listener.Addr().String())

@@ -38,6 +38,8 @@ type Credentials struct {
 	protocols   []applicationProtocol
 	// peers maps each open *tls.Conn to the func(error) that closes it.
 	peers sync.Map
+	// forwardingPeers has a weak.Pointer[tls.Conn] for each connection between a light gateway and a replica.
+	forwardingPeers sync.Map
 	// loaded is mu.current, for the callers that must not wait for a reload.
 	loaded atomic.Pointer[keyMaterial]
 	// validStatements holds the recent inputs for which VerifyStatement has returned true.

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"runtime"
+	"weak"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -37,5 +39,27 @@ func (c *Credentials) DialReplica(
 	dialer := tls.Dialer{Config: c.newConfig()}
 	dialer.Config.ServerName = replica.String()
 	dialer.Config.NextProtos = []string{protocol}
-	return dialer.DialContext(ctx, "tcp", endpoint)
+	connection, err := dialer.DialContext(ctx, "tcp", endpoint)
+	if err == nil {
+		c.CloseWhenRevoked(connection.(*tls.Conn))
+	}
+	return connection, err
+}
+
+// CloseWhenRevoked makes the node's mesh close connection, which has had its handshake, once the other side's key is
+// revoked. The HTTP server and the WebSockets do not report when they close one, so the reference is weak.
+func (c *Credentials) CloseWhenRevoked(connection *tls.Conn) {
+	key := weak.Make(connection)
+	c.forwardingPeers.Store(key, nil)
+	runtime.AddCleanup(connection, func(key weak.Pointer[tls.Conn]) { c.forwardingPeers.Delete(key) }, key)
+}
+
+func (c *Credentials) closeRevokedForwardingPeers(revoked revokedKeys) {
+	for key := range c.forwardingPeers.Range {
+		connection := key.(weak.Pointer[tls.Conn]).Value()
+		if connection != nil && revoked.checkConnection(connection.ConnectionState()) != nil {
+			_ = connection.NetConn().Close() // It may be closed already.
+			c.forwardingPeers.Delete(key)
+		}
+	}
 }

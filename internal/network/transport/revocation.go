@@ -62,6 +62,7 @@ func (m *Mesh) runRevocationChecks() {
 		case <-ticker.C:
 		}
 		if material, _ := credentials.reload(); len(material.revoked) > 0 {
+			credentials.closeRevokedForwardingPeers(material.revoked)
 			for connection, closeWith := range credentials.peers.Range {
 				if err := material.revoked.checkConnection(connection.(*tls.Conn).ConnectionState()); err != nil {
 					closeWith.(func(error))(err)

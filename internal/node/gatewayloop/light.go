@@ -63,5 +63,6 @@ func (f *Loop) serveLightGateways(server *jsonrpc.Server) error {
 	connectionCount := connlimit.GetBudget().RPCCount
 	_, publicCount := f.divideConnections(connectionCount)
 	limited := socket.Listener{Listener: connlimit.NewListener(listener, connectionCount-publicCount, f.Logger)}
-	return server.ServeLightGateways(limited, f.Credentials.NewReplicaConfig(jsonrpc.ReplicaProtocols...))
+	config := f.Credentials.NewReplicaConfig(jsonrpc.ReplicaProtocols...)
+	return server.ServeLightGateways(limited, config, f.Credentials.CloseWhenRevoked)
 }

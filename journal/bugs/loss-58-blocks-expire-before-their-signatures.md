@@ -10,3 +10,4 @@ Their finality proof then needed a running quorum, for good.
 **Test.** `TestBlocksThatExpireBeforeTheirSignaturesStillGetThem`.
 
 **Limit.** The deletion does not wait for them. A block that is read back first still needs a running quorum for its proof.
+[loss-66](loss-66-replacement-loses-preconfirmation-proofs.md) removed that limit.

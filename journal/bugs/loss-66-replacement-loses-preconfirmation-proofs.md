@@ -6,6 +6,8 @@
 
 **Fix.** The check of an upload reads the object's proofs instead of its header, still in one request, and at once if the block has expired. A certificate that arrives later makes its block pending again. Each upload of a block is conditional: `If-None-Match` or `If-Match` on S3, and a hard link or a lock of the replaced file in a directory. A new disk is complete only once no peer reports a certificate of an expired block that it has yet to compare. That uses the existing request for certificate counts, to which an earlier release answers 0.
 
-**Tests.** `TestCertificateReachesTheObjectBeforeItsBlockExpires`, `TestConcurrentUploadOverwritesNoCertificate`, `TestReplacedProducerWaitsForThePeersCertificatesOfExpiredBlocks`, `TestOneConditionalWriteToADirectoryWins`, `TestS3Faults`.
+The same comparison now adds a producer's finality signature to an object that lacks a quorum's. A block that expired before the producers had exchanged theirs kept one signature for ever, so its proof needed a running quorum.
+
+**Tests.** `TestProducersThatNeverMetCompleteTheFinalityCertificateOfAnObject`, `TestCertificateReachesTheObjectBeforeItsBlockExpires`, `TestConcurrentUploadOverwritesNoCertificate`, `TestReplacedProducerWaitsForThePeersCertificatesOfExpiredBlocks`, `TestOneConditionalWriteToADirectoryWins`, `TestS3Faults`.
 
 **Cost.** A block is uploaded in one request from memory, with at most 256 MiB at a time. A read-back takes one more small request. A server that answers 501 to a condition gets a comparison of versions just before the write instead.

@@ -86,7 +86,7 @@ type coldHistory struct {
 
 	record *storageRecordFile
 	// seen holds the blocks that have had an object, at any URL. lost holds those that must have one and do not, and
-	// corrupt those whose object fails its verification. The two leave out what the local disk can upload again.
+	// corrupt those whose object fails its verification.
 	seen, lost, corrupt blockSet
 	// isRecordSaved and recheckedAt belong to repairMissingBlocks.
 	isRecordSaved bool
@@ -198,8 +198,9 @@ func (s *Store) GetStorageStatus() StorageStatus {
 	if cold == nil {
 		return StorageStatus{}
 	}
+	pending := cold.listPendingBlocks().Merge(cold.corrupt.get().Intersect(s.blocks.GetCoverage()))
 	status := StorageStatus{
-		Backlog:           time.Duration(countBlocks(cold.listPendingBlocks())) * s.options.Genesis.Interval(),
+		Backlog:           time.Duration(countBlocks(pending)) * s.options.Genesis.Interval(),
 		MissingBlockCount: countBlocks(cold.listMissingBlocks()),
 		FailureCount:      cold.storage.CountFailures(), CorruptObjectCount: cold.storage.CountCorruptObjects(),
 	}

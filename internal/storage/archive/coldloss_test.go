@@ -343,3 +343,15 @@ func TestUnreadableBlockIsDeletedOnlyOnceTheStorageHasIt(t *testing.T) {
 	require.NoError(t, producer.cold.verifyExpiredBlocks(t.Context()))
 	require.EqualValues(t, 21, producer.getIndexFloor())
 }
+
+func TestProducersThatNeverMetCompleteTheFinalityCertificateOfAnObject(t *testing.T) {
+	t.Parallel()
+	final, bucket := archivetest.NewChainOfFiveProducers(t, 30), newFaultyBucket(t)
+	for index := range uint8(3) {
+		options := bucket.newOptions(final, 0)
+		options.Signer, options.ProducerIndex = final.Network.Producers[index], index
+		producer := openStoppedProducer(t, final, options)
+		require.NoError(t, producer.cold.ensureStored(t.Context(), 3, index == 2))
+		require.Equal(t, index == 2, readStoredProofs(t, producer, 3).Finality.IsComplete())
+	}
+}

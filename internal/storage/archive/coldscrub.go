@@ -157,14 +157,7 @@ func (c *coldHistory) scrubBlock(ctx context.Context, number uint64) (byteCount 
 		if !c.checked.get().Merge(c.uploaded.get()).Covers(number, number) {
 			return 0, nil
 		}
-		err := c.ensureStored(ctx, number, true)
-		if err == nil {
-			c.corrupt.remove(selectBlock(number))
-		} else if !errors.Is(err, history.ErrUnreachable) {
-			// It counts as a backlog until its upload succeeds.
-			c.amended.add(number)
-		}
-		return own.ByteCount, err
+		return own.ByteCount, c.ensureStored(ctx, number, true)
 	}
 	return c.scrubObject(ctx, number)
 }

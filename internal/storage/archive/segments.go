@@ -70,6 +70,9 @@ func (s *Store) planSegment(blocks history.Range, added *history.BlockProofs) (*
 				held.Finality = s.buildFinalityCertificate(chain.SummarizeBlock(seal))
 			}
 		}
+		if added != nil {
+			proofs[0].Finality = proofs[0].Finality.Merge(added.Finality.Signatures, s.verifier)
+		}
 	})
 }
 

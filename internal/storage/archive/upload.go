@@ -188,8 +188,14 @@ func (c *coldHistory) ensureStored(ctx context.Context, number uint64, readsBack
 			break
 		}
 	}
-	if err == nil {
+	switch {
+	case err == nil && readsBack:
+		c.corrupt.remove(selectBlock(number))
 		c.amended.remove(number, revision)
+	case err == nil:
+		c.amended.remove(number, revision)
+	case errors.Is(err, coldstore.ErrCorrupt):
+		c.corrupt.add(selectBlock(number))
 	}
 	return err
 }
@@ -236,7 +242,7 @@ func (c *coldHistory) compareAndUpload(ctx context.Context, number uint64, reads
 	}
 	replacement, err = c.planReplacement(ctx, own, hash)
 	if replacement != nil {
-		return fmt.Errorf("the object of block %d differs from what was just uploaded", number)
+		return fmt.Errorf("%w: the object of block %d differs from what was just uploaded", coldstore.ErrCorrupt, number)
 	}
 	return err
 }
@@ -245,6 +251,11 @@ func (c *coldHistory) compareAndUpload(ctx context.Context, number uint64, reads
 func (c *coldHistory) includesProofs(stored history.BlockProofs, own *history.SegmentCopy) bool {
 	required := own.Proofs[0]
 	if !required.Finality.IsComplete() {
+		// The signatures of producers that have not reached each other add up in the object.
+		merged := stored.Finality.Merge(required.Finality.Signatures, c.verifier)
+		if len(merged.Signatures) > len(stored.Finality.Signatures) {
+			return false
+		}
 		required.Finality = chain.FinalityCertificate{}
 	}
 	required.Certificates = required.Certificates.Subtract(stored.Certificates)
@@ -268,6 +279,7 @@ func (c *coldHistory) planReplacement(
 		return own, nil
 	case errors.Is(err, coldstore.ErrCorrupt):
 		c.options.Logger.Error("uploading a block again", "error", err)
+		c.corrupt.add(selectBlock(number))
 		return own, nil
 	case err != nil:
 		return nil, err

@@ -11,3 +11,5 @@ No bounded disk can filter every payment, and listings by address have no filter
 **Tests.** `TestUnknownHashCostsNoStorageRequest`, `TestLookupsYieldToUploadsThatAreBehind`, `TestKeyFiltersExcludeMostAbsentKeysAndNoPresentOne`.
 
 **Cost.** A quarter of each new index file is read once more.
+
+**Measured.** One run each of 9 minutes, with 8,000 payments/s, 300 unknown hashes a second and SeaweedFS, on 3 cores of an overloaded machine. From minute 4 on, the storage got 37 to 144 GETs a second from df36867a, and 21 to 53 from this code with its scrub. That index is small enough for the page cache to hide much of the old cost, and the latencies of these runs say nothing. The run of 30 minutes at 50,000 payments/s has not been repeated.

@@ -20,8 +20,9 @@ type Monitor struct {
 	receivedAt monotime.Time
 	// unauthenticatedAt is when an entry last arrived that waits for its authentication, or 0.
 	unauthenticatedAt monotime.Time
-	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
+	// logGapAt is since when the log has had a tip that the tree lacks, or 0. logTip is the greatest such tip.
 	logGapAt monotime.Time
+	logTip   chain.Position
 }
 
 // New returns the monitor of tree.
@@ -41,7 +42,12 @@ func (m *Monitor) RecordUnauthenticatedEntry(now monotime.Time, block uint64) {
 }
 
 // ObserveLogTip takes the greatest quorum entry that a broker has reported recently, or the zero position.
+// The brokers' views wait behind the entries that they deliver, so a tip counts until those entries stop arriving.
 func (m *Monitor) ObserveLogTip(now monotime.Time, tip chain.Position) {
+	if m.isClosingLogGap(now) {
+		tip = chain.MaxPosition(tip, m.logTip)
+	}
+	m.logTip = tip
 	switch {
 	case !m.tree.Lacks(tip) || !tip.Outranks(m.tree.Best().Position()):
 		m.logGapAt = 0
@@ -53,9 +59,12 @@ func (m *Monitor) ObserveLogTip(now monotime.Time, tip chain.Position) {
 // IsCopyingLog reports whether the log is delivering entries that may be preconfirmed, which a solo epoch would void.
 // It delays only that epoch: the election ignores it, and the watchdog seals an empty block that the entries replace.
 func (m *Monitor) IsCopyingLog(now monotime.Time) bool {
-	isClosingGap := m.logGapAt != 0 && now-max(m.logGapAt, m.receivedAt) < m.timeouts.LogCopyTimeout
 	isAuthenticating := m.unauthenticatedAt != 0 && now-m.unauthenticatedAt < m.timeouts.LogCopyTimeout
-	return isClosingGap || isAuthenticating
+	return m.isClosingLogGap(now) || isAuthenticating
+}
+
+func (m *Monitor) isClosingLogGap(now monotime.Time) bool {
+	return m.logGapAt != 0 && now-max(m.logGapAt, m.receivedAt) < m.timeouts.LogCopyTimeout
 }
 
 // IsCopying reports whether the producer is still receiving final blocks up to knownFinal, or the solo chain of a peer.

@@ -41,6 +41,21 @@ func TestGapToTheLogIsAwaitedOnlyWhileEntriesArrive(t *testing.T) {
 	require.True(t, m.IsCopyingLog(peers.Now))
 }
 
+func TestGapToTheLogOutlastsStaleViews(t *testing.T) {
+	m, peers := newMonitor()
+	m.ObserveLogTip(peers.Now, newLackedPosition(1))
+	for range 3 {
+		peers.Now += peers.Timeouts.LogCopyTimeout - 1
+		m.RecordEntry(peers.Now)
+		m.ObserveLogTip(peers.Now, chain.Position{})
+		require.True(t, m.IsCopyingLog(peers.Now))
+	}
+	peers.Now += peers.Timeouts.LogCopyTimeout
+	m.ObserveLogTip(peers.Now, chain.Position{})
+	m.RecordEntry(peers.Now)
+	require.False(t, m.IsCopyingLog(peers.Now), "the log has stopped delivering")
+}
+
 func TestFinalBlocksAreAwaitedFromAGapOfTwo(t *testing.T) {
 	m, peers := newMonitor()
 	m.RecordEntry(peers.Now)

@@ -13,7 +13,8 @@ import (
 type preparation Machine
 
 func (p *preparation) IsPrepared(parent *chain.Entry) bool {
-	return p.rotation.Finality.FindNewFinal() == nil && p.chain.FindEntryStop(p.tree, parent, p.stepPaymentCount) == parent &&
+	hasPendingWork := p.rotation.Finality.FindNewFinal() != nil || p.tree.HasConnectableOrphans()
+	return !hasPendingWork && p.chain.FindEntryStop(p.tree, parent, p.stepPaymentCount) == parent &&
 		p.sequencer.IsNearlyHashed(p.tree, parent, p.stepPaymentCount)
 }
 
@@ -38,8 +39,8 @@ func (m *Machine) follow(now monotime.Time) monotime.Time {
 	}
 	m.forwardRequests(now)
 	if m.rotation.Finality.FindNewFinal() != nil {
-		// The ledger is on its way to that seal.
-		return now
+		// finalize moves the ledger to that seal.
+		return now + hashingPollPeriod
 	}
 	head := m.rotation.Head()
 	wasPrepared := (*preparation)(m).IsPrepared(head)
@@ -66,6 +67,10 @@ func (m *Machine) finalize(now monotime.Time) {
 			return
 		}
 	}
+	if m.isFinalizationPostponed(now, seal) {
+		return
+	}
+	seal = m.limitFinalization(seal)
 	m.rotation.Finality.CheckFinalizable(seal)
 	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
 	m.markArchivedCertificates(blocks[0].Number())
@@ -99,6 +104,9 @@ func (m *Machine) pruneArchived() {
 
 // GetTip returns the quorum entry of highest rank after the final seal, or else that seal.
 func (m *Machine) GetTip() chain.Position { return m.tree.Best().Position() }
+
+// GetKnownFinalHeight returns the greatest height that is known to be final. The producer may lack that block.
+func (m *Machine) GetKnownFinalHeight() uint64 { return m.rotation.Finality.Final().Block }
 
 // Share returns the reader of the producer's only ledger, for the embedded gateway and for snapshots. Call it before
 // the first Step.

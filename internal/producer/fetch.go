@@ -37,7 +37,7 @@ func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chai
 	if m.isStorageFull() {
 		return 0
 	}
-	connected := m.tree.Insert(entry)
+	connected := m.insertEntry(entry)
 	m.storeReceived(now, from, connected)
 	return len(connected)
 }
@@ -63,7 +63,7 @@ func (m *Machine) relay(now monotime.Time, from wire.Address, message wire.Messa
 }
 
 func (m *Machine) fetchMissing(now monotime.Time) {
-	if m.isStorageFull() {
+	if m.isStorageFull() || m.tree.HasConnectableOrphans() {
 		return
 	}
 	if m.rotation.Finality.FindNewFinal() == nil {

@@ -108,6 +108,8 @@ type Machine struct {
 	logger      *slog.Logger
 	// stepPaymentCount keeps a producer that catches up sending its acks and statuses.
 	stepPaymentCount int
+	// orphanBudget is the number of orphans that the current step may still connect.
+	orphanBudget int
 
 	tree      *entrytree.Tree
 	chain     *execution.Chain
@@ -158,6 +160,7 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	m := &Machine{
 		genesis: options.Genesis, index: options.Index, signer: options.Signer, environment: options.Environment, logger: options.Logger,
 		stepPaymentCount: options.StepPaymentCount,
+		orphanBudget:     maxStepEntryCount,
 		tree:             entrytree.NewRooted(options.Final), chain: execution.NewChain(options.Ledger, options.Final),
 		storage:     storage{queue: groupcommit.NewQueue(options.Environment)},
 		fetchers:    fetchers{gateway: entrytree.NewUrgentFetcher(), catchUp: entrytree.CatchUp{Source: options.Environment}},
@@ -246,6 +249,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.stepQuarantine(now)
 	m.rotation.ObserveDelay(now, m.measureDelay(now), m.isLinkFull(now))
 	m.recentBlocks.expire(now, m.genesis.Scale(recentBlockPeriod))
+	m.connectOrphans(now)
 	m.finalize(now)
 	m.applyDistanceSettings()
 	m.connectDetached(now)
@@ -300,12 +304,19 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.rotation.CanPipelineSeal(now) {
 		wakeAt = min(wakeAt, m.rotation.SealTimer.GetRepeatTime())
 	}
-	if m.rotation.Finality.FindNewFinal() != nil {
+	if m.canFinalize(now) || m.tree.HasConnectableOrphans() {
 		wakeAt = now
 	}
 	m.pendingWork.recordStep(max(wakeAt, now+time.Microsecond), m.storage.queue.GetWriteStartTime(), m.executedCount)
 	return m.pendingWork.wakeAt
 }
+
+// RecordStepDuration records for how long the last step has run, unless the process was paused during it.
+func (m *Machine) RecordStepDuration(duration time.Duration) { m.rotation.RecordStepDuration(duration) }
+
+// IsSealOverdue reports whether the step at now must seal, unless its messages hold a proof. The owner then passes in
+// no payments.
+func (m *Machine) IsSealOverdue(now monotime.Time) bool { return m.rotation.SealTimer.IsExpired(now) }
 
 // publishProgress starts the next write, and tells the other nodes what is durable, committed and certified.
 func (m *Machine) publishProgress(now monotime.Time) {
@@ -319,11 +330,17 @@ func (m *Machine) publishProgress(now monotime.Time) {
 
 func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	if action.Kind == rotation.ActionSeal {
-		m.finishBlock(now)
-		m.sealBlock(now)
+		m.finishBlock(now, action.IsForced)
+		m.emitSeal(now, m.sealOpenBlock())
 		return
 	}
 	m.sequencer.DropDrafts()
+	if action.Kind == rotation.ActionFollowerSeal && m.canSkipRevert(action.Parent) {
+		open, blocks := m.sequencer.OpenEmptyBlocks(action.Parent)
+		m.emitEntry(now, open)
+		m.sealAsFollower(now, action.MinHeight, blocks.Seal)
+		return
+	}
 	m.chain.MoveTo(m.tree, action.Parent)
 	m.isSequencing = true
 	if action.ContestedBlock != 0 {
@@ -331,7 +348,7 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	}
 	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, action.Voided))
 	if action.Kind == rotation.ActionFollowerSeal {
-		m.sealAsFollower(now, action.MinHeight)
+		m.sealAsFollower(now, action.MinHeight, m.sealOpenBlock)
 		return
 	}
 	for entry := m.sequencer.CutNotices(); entry != nil; entry = m.sequencer.CutNotices() {
@@ -340,9 +357,9 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 }
 
 // sealAsFollower seals empty blocks until one of at least minHeight is published.
-func (m *Machine) sealAsFollower(now monotime.Time, minHeight uint64) {
+func (m *Machine) sealAsFollower(now monotime.Time, minHeight uint64, sealBlock func() *chain.Entry) {
 	for range maxFollowerSealCount {
-		if m.sealBlock(now) && m.rotation.GetSealedHeight() >= minHeight {
+		if m.emitSeal(now, sealBlock()) && m.rotation.GetSealedHeight() >= minHeight {
 			return
 		}
 	}
@@ -363,9 +380,12 @@ func (m *Machine) selectBlockTime() uint64 {
 	return m.rotation.SelectBlockTime(m.stepTime, hasPayments)
 }
 
-// sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
-func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
-	seal := m.sequencer.Seal(m.rotation.Finality.Committed())
+func (m *Machine) sealOpenBlock() *chain.Entry {
+	return m.sequencer.Seal(m.rotation.Finality.Committed())
+}
+
+// emitSeal writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
+func (m *Machine) emitSeal(now monotime.Time, seal *chain.Entry) (isPublished bool) {
 	m.emitEntry(now, seal)
 	m.counters.SealCount++
 	if seal.Block <= m.getObsoleteHeight() {
@@ -383,7 +403,7 @@ func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
 	m.log.Append(now, message)
 	m.replicateEntry(now, message)
 	m.sendToSubscribers(now, message)
-	connected := m.tree.Insert(entry)
+	connected := m.insertEntry(entry)
 	m.storage.queue.Add(entry)
 	m.rotation.HandleOwnEntry(now, entry)
 	// After a rollback of the disk, a solo entry can equal a lost one whose descendants have already arrived.

@@ -54,15 +54,15 @@ func (m *Machine) isFullBatchDue() bool {
 	return isFull && !m.storage.queue.HasPending() && m.sequencer.CanExecute()
 }
 
-// finishBlock sequences the queued requests before a seal, and leaves no draft.
-func (m *Machine) finishBlock(now monotime.Time) {
+// finishBlock leaves no draft before a seal. It also sequences the queued requests, unless the seal isForced.
+func (m *Machine) finishBlock(now monotime.Time, isForced bool) {
 	if m.rotation.Finality.IsBehind() {
 		m.sequencer.DropDrafts()
 		return
 	}
 	m.emitAllBatches(now)
 	for range maxBatchesPerStep {
-		if m.isDeferringPayments(now) || !m.executeBatch(now) {
+		if isForced || m.isDeferringPayments(now) || !m.executeBatch(now) {
 			break
 		}
 		m.emitAllBatches(now)

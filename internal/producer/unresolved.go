@@ -2,6 +2,7 @@ package producer
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -62,25 +63,31 @@ func (m *Machine) dropResolvedBatches() {
 		return
 	}
 	fromBlock := s.unresolved.advance(m.getResolvedCount(), finalHeight+1)
-	batches := slices.DeleteFunc(slices.Clone(s.unresolvedBatches.Batches), func(batch *chain.Entry) bool {
-		return batch.Block < fromBlock || batch.Block <= finalHeight && m.tree.Get(batch.Hash) != nil
-	})
-	s.unresolvedTip, s.hasForkedBatches = nil, false
-	for _, batch := range batches {
-		m.advanceUnresolvedTip(batch)
+	batches := s.unresolvedBatches.Batches
+	if !s.hasForkedBatches && m.tree.Get(s.unresolvedTip.Hash) != nil {
+		// The batches are one chain that the finalization has kept, so the resolved ones are a prefix.
+		resolvedCount := sort.Search(len(batches), func(index int) bool { return batches[index].Block > finalHeight })
+		batches = slices.Clone(batches[resolvedCount:])
+	} else {
+		batches = slices.DeleteFunc(slices.Clone(batches), func(batch *chain.Entry) bool {
+			return batch.Block < fromBlock || batch.Block <= finalHeight && m.tree.Get(batch.Hash) != nil
+		})
+		s.unresolvedTip, s.hasForkedBatches = nil, false
+		for _, batch := range batches {
+			m.advanceUnresolvedTip(batch)
+		}
 	}
-	if s.unresolvedBatches = nil; len(batches) > 0 {
-		s.unresolvedBatches = &batchindex.List{Batches: batches}
+	s.unresolvedBatches = &batchindex.List{Batches: batches}
+	if len(batches) == 0 {
+		s.unresolvedBatches, s.unresolvedTip = nil, nil
 	}
 }
 
 // advanceUnresolvedTip takes the next batch of the list. The list has the batches of one chain in their order.
 func (m *Machine) advanceUnresolvedTip(batch *chain.Entry) {
 	s := &m.storage
-	isAbandoned := m.tree.Get(batch.Hash) == nil
-	if isAbandoned || s.unresolvedTip != nil && !m.tree.Contains(batch, s.unresolvedTip.Position()) {
-		s.hasForkedBatches = true
-	}
+	s.hasForkedBatches = s.hasForkedBatches || m.tree.Get(batch.Hash) == nil ||
+		s.unresolvedTip != nil && !m.tree.Contains(batch, s.unresolvedTip.Position())
 	s.unresolvedTip = batch
 }
 

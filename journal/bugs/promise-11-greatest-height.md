@@ -115,3 +115,19 @@ the views had 13 committed payments from the log, and the block had 11. Only the
 | Runs in which the views stood still for over 1.5 s | 5 | 0, also with the log down |
 
 The expected failure of this case is now `TestSurvivorBehindASlowLinkSealsOnAllEntriesThatTheViewsHave`, with the same six runs and two more. The exemption stays, for entries that cannot be fetched or executed in 150 ms, and for one that reached only the slow link.
+
+## Five of the expected failures were bugs
+
+A model that reviewed the documented limits found that five of the nine were not inherent.
+
+| Case | Change | Test |
+| --- | --- | --- |
+| A chain that lacks a final block repeated its heights on schedule. | A solo leader passes the greatest height at once if it has published that height itself. | `TestChainThatLacksAFinalBlockPassesItsPublishedHeights` |
+| A leader over 256 blocks behind kept its schedule, so a chain that was 1,000 ahead stopped the height for 744 s. | A quorum leader repeats 256 heights per interval, from up to 4,096 behind, unless a configuration change is pending. | `TestLeaderPassesAnAbandonedChainThatIsFarAhead` |
+| No view shows a published seal (three tests). | At `/provisional`, `eth_blockNumber` and the block or header `latest` are the producer's own solo block, if that is above its view and at most 1.5 s old. | `TestLatestProvisionalBlockIsARecentOwnBlockAboveTheView` |
+
+**Still expected to fail.** `TestKnownIssueAbandonedChainIsTooFarAhead` now has 600 blocks, which take over 1.5 s at that rate. The three tests of the views check the views, which stand still as before:
+one that took such a block would report voids of payments that are about to be honored. So balances and receipts at `latest` are those of an earlier block. A block at a height that the producer knows to be final
+is not served as `latest` either, because that answer would be known to be wrong.
+
+**Cost.** Up to 4,096 empty blocks in 16 s, which count toward `retention_blocks`. A takeover preconfirms nothing meanwhile, and payments become final within milliseconds instead.

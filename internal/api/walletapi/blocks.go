@@ -20,6 +20,9 @@ const sharedLoadTimeout = 10 * time.Second
 
 // getBlockNumber is served by every node that takes payments, because stock clients call it beside each send and each wait.
 func (a *api) getBlockNumber(call *jsonrpc.Call) ([]byte, error) {
+	if reference := a.findLatestOwnBlock(call); reference != nil {
+		return appendQuantity(nil, "", reference.number), nil
+	}
 	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), AllowsNoQuorum: true})
 	if err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func (a *api) getSealedBlock(call *jsonrpc.Call, encoding *blockEncoding) ([]byt
 }
 
 func (a *api) getEncodedBlock(call *jsonrpc.Call, selector blockSelector, encoding *blockEncoding) ([]byte, error) {
-	reference, err := a.resolveBlock(call, selector)
+	reference, err := a.resolveNewestBlock(call, selector)
 	if reference == nil {
 		return nil, err
 	}

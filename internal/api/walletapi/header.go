@@ -10,7 +10,7 @@ func (a *api) getHeader(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil || selector.kind == selectPending {
 		return nil, err
 	}
-	reference, err := a.resolveBlock(call, selector)
+	reference, err := a.resolveNewestBlock(call, selector)
 	if reference == nil {
 		return nil, err
 	}

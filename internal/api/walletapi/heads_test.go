@@ -47,6 +47,29 @@ func TestOwnBlockIsServedWithoutAFreshView(t *testing.T) {
 	require.Error(t, err, "the default path must serve only final blocks")
 }
 
+func TestLatestProvisionalBlockIsARecentOwnBlockAboveTheView(t *testing.T) {
+	node := startTestNode(t)
+	shown := node.branch.Seal()
+	node.publish()
+	node.branch.OpenSoloEpoch()
+	own := node.branch.Seal()
+	node.publishOwnBlock()
+	requireLatest := func(path string, expected *chain.Entry) {
+		t.Helper()
+		client := ethclient.NewClient(node.dial(path))
+		number, err := client.BlockNumber(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected.Block, number)
+		header, err := client.HeaderByNumber(t.Context(), nil)
+		require.NoError(t, err)
+		require.Equal(t, expected.Seal().BlockHash, header.Hash())
+	}
+	requireLatest("/provisional", own)
+	requireLatest("/", shown)
+	node.OutdatePublishedBlock()
+	requireLatest("/provisional", shown)
+}
+
 func TestOwnSealDoesNotWaitForTheView(t *testing.T) {
 	node := startTestNode(t)
 	subscribe := func(path string) func(*chain.Entry) {

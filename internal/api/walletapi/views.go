@@ -125,6 +125,31 @@ func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockRe
 	return nil, cmp.Or(barrierError, err)
 }
 
+// resolveNewestBlock is resolveBlock for a read of a block itself, which needs no state.
+func (a *api) resolveNewestBlock(call *jsonrpc.Call, selector blockSelector) (*blockReference, error) {
+	if selector.kind == selectLatest {
+		if reference := a.findLatestOwnBlock(call); reference != nil {
+			return reference, nil
+		}
+	}
+	return a.resolveBlock(call, selector)
+}
+
+// findLatestOwnBlock returns the solo block that this producer has just sealed, if it is above the
+// view and call is at /provisional. Otherwise it returns nil. A view takes no such block while the producer still
+// receives or executes the entries that replace it.
+func (a *api) findLatestOwnBlock(call *jsonrpc.Call) *blockReference {
+	if !call.IsProvisional() {
+		return nil
+	}
+	block := chainview.GetCurrentSoloBlock(a.backend)
+	view := a.getHeldView()
+	if block == nil || block.Number() <= view.Sealed().Block {
+		return nil
+	}
+	return &blockReference{view: view, number: block.Number(), status: chainview.StatusProvisional, published: block}
+}
+
 // findPublishedBlock returns this producer's newest block if selector names it, or nil. It needs no fresh view, so every
 // header that the producer announces comes with its block. For a number, a block of the view takes precedence.
 func (a *api) findPublishedBlock(selector blockSelector) *blockReference {

@@ -34,7 +34,7 @@ var errNotSealed = fmt.Errorf("%w: the payment is not final yet, and may execute
 // getWalletBlock returns a block with an empty list of transactions, and without the size, which depends on them.
 // It reads only the seal.
 func (a *api) getWalletBlock(call *jsonrpc.Call, selector blockSelector) ([]byte, error) {
-	reference, err := a.resolveBlock(call, selector)
+	reference, err := a.resolveNewestBlock(call, selector)
 	if reference == nil {
 		return nil, err
 	}

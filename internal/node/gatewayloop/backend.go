@@ -211,3 +211,8 @@ func (b *backend) GetPublishedBlock() (*chain.Block, <-chan struct{}) {
 	}
 	return b.follower.Local.GetPublishedBlock()
 }
+
+// IsPublishedBlockCurrent implements chainview.BlockPublisher.
+func (b *backend) IsPublishedBlockCurrent() bool {
+	return b.follower.Local != nil && b.follower.Local.IsPublishedBlockCurrent()
+}

@@ -42,7 +42,7 @@ type LocalProducer interface {
 	ReceiveFromGateway(from wire.Address, message wire.Message)
 	// GetOldestHeight returns the first block of the complete history.
 	GetOldestHeight() uint64
-	GetPublishedBlock() (*chain.Block, <-chan struct{})
+	chainview.BlockPublisher
 	FindUnresolvedPayment(hash common.Hash) chainview.HolderAnswer
 }
 

@@ -77,9 +77,13 @@ type sealer struct {
 	peers, log, control *eventloop.Mailbox[eventloop.Envelope]
 	submitted           *eventloop.Mailbox[producer.CheckedSubmit]
 	flusher             eventloop.OutboxFlusher
+	pauses              eventloop.PauseDetector
 	statusAt            monotime.Time
-	// publishedBlock is the argument of the last PublishBlock.
+	// publishedBlock is the argument of the last PublishBlock, and publishedAt its time.
 	publishedBlock eventloop.Publication[*chain.Block]
+	publishedAt    atomic.Int64
+	// knownFinalHeight is the machine's after the last step.
+	knownFinalHeight atomic.Uint64
 	// lacksKey is set after a missingKeyPanic.
 	lacksKey bool
 	// resubmitted is closed once the embedded gateway has the batches of the last Resubmit. It is nil before the first.
@@ -136,6 +140,7 @@ func Start(p *shell.Process) error {
 	p.RunTask(s.follower.Run)
 	p.RunTask(func() { s.finalBlocks.run(p.Context) })
 	p.RunTask(func() { s.checks.Run(p.Context) })
+	p.RunTask(func() { s.pauses.Run(p.Context, p.Clock) })
 	p.RunTask(func() { loop.Run(p.Context, s.stepUntilKeyIsMissing) })
 	p.Tasks.Go(func() error { return s.archive.Run(p.Context, snapshots) })
 	s.serveArchiveAdmin(s.archive, snapshots)
@@ -288,7 +293,12 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 func (s *sealer) step() monotime.Time {
 	finished := s.loop.Events.Take()
 	received := [...][]eventloop.Envelope{s.peers.Take(), s.log.Take(), s.control.Take()}
-	submitted := s.submitted.TakeUpTo(paymentBytesPerStep)
+	var submitted []producer.CheckedSubmit
+	if s.machine.IsSealOverdue(s.Clock.Now()) {
+		s.loop.Notify()
+	} else {
+		submitted = s.submitted.TakeUpTo(paymentBytesPerStep)
+	}
 	now := s.Clock.Now()
 	for _, handle := range finished {
 		handle(now)
@@ -307,6 +317,7 @@ func (s *sealer) step() monotime.Time {
 	wakeAt := s.machine.Step(now)
 	s.Keys.FollowLedger(s.machine.GetLedgerState(now))
 	s.archive.SetTip(s.machine.GetTip())
+	s.knownFinalHeight.Store(s.machine.GetKnownFinalHeight())
 	s.checks.Trial.IsActive.Store(s.machine.IsOnProbation())
 	s.publishUnresolvedBatches()
 	if s.accounts.GetFinal() != previousFinal {
@@ -318,6 +329,7 @@ func (s *sealer) step() monotime.Time {
 		s.statusAt = now
 		s.Monitor.Producer.Store(new(s.machine.GetStatus(now)))
 	}
+	s.machine.RecordStepDuration(s.pauses.MeasureRunDuration(now, s.Clock.Now()))
 	return wakeAt
 }
 

@@ -72,7 +72,12 @@ func (l *Link) RecordEcho(now, echoedAt monotime.Time, echoDelay time.Duration) 
 
 // GetUnqueuedArrival returns when the newest admitted status, sent at peerClock, would have arrived without queueing.
 func (l *Link) GetUnqueuedArrival(peerClock monotime.Time) monotime.Time {
-	return min(l.admittedAt, peerClock+l.leastClockOffset)
+	return min(l.admittedAt, l.TranslateClock(peerClock))
+}
+
+// TranslateClock returns when any status that was sent at peerClock would arrive without queueing.
+func (l *Link) TranslateClock(peerClock monotime.Time) monotime.Time {
+	return peerClock + l.leastClockOffset
 }
 
 // ResetClockOffset records the first status of an incarnation of the peer, which it sent at peerClock.

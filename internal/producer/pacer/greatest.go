@@ -10,6 +10,10 @@ import (
 // More would load every node for over an interval, and would shorten the notice of a configuration change.
 const MaxRepeatedHeightCount = 256
 
+// MaxPacedHeightCount bounds the heights that a quorum leader repeats at MaxRepeatedHeightCount per interval. More
+// would use up a retention, which counts blocks.
+const MaxPacedHeightCount = 4096
+
 const (
 	// repeatGroupSize is the number of repeated seals that follow each other at once, and so share their writes and acks.
 	repeatGroupSize = 16
@@ -38,12 +42,20 @@ func (p *Pacer) IsNewHeightOverdue(now monotime.Time) bool {
 	return p.height < p.greatest.height && p.greatest.height-p.height <= MaxRepeatedHeightCount
 }
 
+// IsFarBehind reports whether another chain is too far ahead for IsNewHeightOverdue, but within MaxPacedHeightCount.
+func (p *Pacer) IsFarBehind() bool {
+	return p.greatest.height > p.height+MaxRepeatedHeightCount && p.greatest.height <= p.height+MaxPacedHeightCount
+}
+
 // GetRepeatTime returns the earliest time of the next seal while IsNewHeightOverdue holds. Every node spends CPU time on each block, so
 // the missing heights are spread over the time that is left until 1.25 intervals after the first seal of the greatest one.
 func (p *Pacer) GetRepeatTime() monotime.Time {
 	missingCount := p.greatest.height - min(p.greatest.height, p.height)
 	if missingCount == 0 || missingCount%repeatGroupSize != 0 {
 		return p.adoptedAt
+	}
+	if missingCount > MaxRepeatedHeightCount {
+		return p.adoptedAt + p.config.Interval*repeatGroupSize/MaxRepeatedHeightCount
 	}
 	remaining := max(0, p.greatest.sealedAt+p.config.Interval*5/4-p.adoptedAt)
 	return p.adoptedAt + min(remaining/time.Duration(missingCount/repeatGroupSize+1), p.config.Interval/minGroupsPerInterval)

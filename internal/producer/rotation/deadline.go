@@ -66,6 +66,17 @@ func (m *Machine) holdsAllCommitted(now monotime.Time) bool {
 	return (hearsAll || hearsQuorum) && m.tree.Contains(m.head.Tip(), best) && !m.peers.HasAny(mayKnowMore)
 }
 
+// postponeDeadlineForCatchUp gives a follower that has missed whole blocks in a pause as long as after a start to
+// receive and execute them. A seal on a prefix of them would mark their preconfirmations void.
+func (m *Machine) postponeDeadlineForCatchUp(now monotime.Time) {
+	if !m.wasPauseLong || m.Role() != RoleFollower || !m.SealTimer.IsExpired(now) {
+		return
+	}
+	if m.isCopying(now) || m.catchUp.IsCopyingLog(now) || !m.ledger.IsPrepared(m.head.Tip()) {
+		m.SealTimer.PostponeDeadline(now + m.timeouts.StatusPeriod)
+	}
+}
+
 // sealAtDeadline returns the action of a producer whose watchdog has expired. Each path ends in a seal in this step.
 func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 	const reason = "the seal deadline passed"
@@ -74,7 +85,7 @@ func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 		return m.openSolo(now, reason)
 	case m.Role() != RoleFollower:
 		m.Gate.CountDeadlineSeal()
-		return Action{Kind: ActionSeal}
+		return Action{Kind: ActionSeal, IsForced: true}
 	}
 	m.followHead(now, false)
 	if !m.ledger.IsPrepared(m.head.Tip()) {

@@ -147,6 +147,10 @@ type Machine struct {
 	// hadRecoveryFlag is the recovery flag as it was loaded.
 	hadRecoveryFlag bool
 	diskLatency     time.Duration
+	// stepDuration is the argument of RecordStepDuration, until the next Step.
+	stepDuration time.Duration
+	// wasPauseLong is set if the last pause exceeded an interval.
+	wasPauseLong bool
 }
 
 // New returns the machine of a starting producer.
@@ -186,7 +190,8 @@ func (m *Machine) restoreChain(now monotime.Time, options *Options) {
 	m.Clocks = wallclock.New(m.members, m.startup.GetStartTime(), m.head.LastSeal().Seal().Header.Time)
 	m.SealTimer = sealtimer.New(now, sealtimer.Options{
 		Genesis: m.genesis, Peers: m.peers, Timeouts: m.timeouts, IsBehind: m.finality.IsBehind,
-		Height: m.head.LastSeal().Block, DueAt: m.startup.GetEndTime(), GreatestHeight: options.GreatestHeight,
+		HasPendingChange: func() bool { return m.ledger.HasPendingChange() },
+		Height:           m.head.LastSeal().Block, DueAt: m.startup.GetEndTime(), GreatestHeight: options.GreatestHeight,
 	})
 	if m.tree.Final().Block == 0 && options.State == (State{DiskVersions: options.State.DiskVersions}) {
 		m.startup.BeginNewChain(now)

@@ -25,7 +25,9 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	m.recovery.ObserveSentVotes(Votes{Promised: status.SeenPromise, Accepted: status.SeenAck})
 	m.SealTimer.RecordProof(now, watchdog.Proof{Height: status.ProvenHeight, At: monotime.Time(status.ProvenClock)})
 
-	switch m.peers.HandleStatus(now, p, status) {
+	admission := m.peers.HandleStatus(now, p, status)
+	m.SealTimer.RecordStatus(now, p, status)
+	switch admission {
 	case tracker.Ignored:
 		return
 	case tracker.Restarted:
@@ -133,6 +135,7 @@ func (m *Machine) fillElection(now monotime.Time, status *wire.PeerStatus) {
 	status.Proposal = m.election.Proposal().Epoch
 	status.Handover = m.election.GetHandover()
 	status.Takeover = m.election.Takeover()
+	status.LacksQuorum = m.election.LacksQuorum(now)
 	status.LeadingSolo = m.Role() == RoleSolo
 	if m.Role() == RoleLeader {
 		status.LeadingEpoch = m.acceptor.Promised()

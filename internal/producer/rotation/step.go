@@ -36,6 +36,8 @@ type Action struct {
 	ContestedBlock uint64
 	// MinHeight is the least height at which ActionFollowerSeal may stop sealing.
 	MinHeight uint64
+	// IsForced is set on an ActionSeal of the watchdog, before which the owner executes no payment.
+	IsForced bool
 }
 
 // Step advances the machine to now. The owner calls it after it has passed in all pending input.
@@ -50,6 +52,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if !m.isUp() {
 		m.SealTimer.RestartDeadline(now)
 	}
+	m.postponeDeadlineForCatchUp(now)
 	if m.SealTimer.IsExpired(now) {
 		return m.sealAtDeadline(now)
 	}
@@ -92,6 +95,7 @@ func (m *Machine) stepWithoutQuorumEpoch(now monotime.Time, evidence *LogEvidenc
 	if hasLiveLeader {
 		return Action{}
 	}
+	m.election.DropHopelessProposal(now)
 	if m.isProposalDue(now) {
 		m.election.Propose(now, m.getKnownEpoch())
 	}
@@ -110,13 +114,21 @@ func (m *Machine) stepWithoutQuorumEpoch(now monotime.Time, evidence *LogEvidenc
 	return m.openSolo(now, "no quorum in time")
 }
 
+// RecordStepDuration records for how long the owner has worked since it called Step. That time is no pause.
+func (m *Machine) RecordStepDuration(duration time.Duration) { m.stepDuration = duration }
+
 // updateStartup also handles a step that comes long after the last. After an interval, the other producers have
 // sealed without this one, so it must not resume its epoch or form a quorum before it has heard them.
 func (m *Machine) updateStartup(now monotime.Time) {
 	elapsed, isResumed := m.startup.RecordStep(now)
-	if elapsed > m.timeouts.MinPauseDuration {
+	pauseDuration := elapsed - m.stepDuration
+	if pauseDuration > m.timeouts.MinPauseDuration {
 		m.SealTimer.RecordPause(now)
+		m.SealTimer.PostponeDeadline(m.startup.GetEndTime())
+		m.wasPauseLong = pauseDuration > m.timeouts.Interval
 	}
+	m.stepDuration = 0
+	m.SealTimer.ApplyStatuses()
 	if isResumed {
 		m.logger.Warn("process was paused", "duration", elapsed)
 		m.election.Withdraw("the process was paused")

@@ -122,14 +122,21 @@ func countCommitted(entries []*chain.Entry, committed chain.Position) uint32 {
 func (s *Sequencer) Seal(committed chain.Position) *chain.Entry {
 	header, tail := s.newHeader(chain.KindSeal), s.chain.Tail()
 	entries := tail[len(tail)-int(header.Offset):]
-	voidIndex := chain.FindVoidIndex(entries, header.Solo)
-	seal := chain.NewSeal(header, &chain.SealParameters{
-		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: s.getUnixTime(), VoidIndex: voidIndex,
-		ConfigChanges: s.chain.Ledger().GetSchedule().Changes, UncommittedIndex: new(countCommitted(entries, committed)),
-	}, s.signer)
+	seal := s.newSeal(header, entries, s.block.parent, s.roots.Finish(), committed)
 	s.chain.Extend(seal)
 	s.startBlock(seal)
 	return seal
+}
+
+// newSeal returns the seal with header that follows entries, the others of its block.
+func (s *Sequencer) newSeal(
+	header chain.EntryHeader, entries []*chain.Entry, parent *chain.Seal, roots chain.Roots, committed chain.Position,
+) *chain.Entry {
+	return chain.NewSeal(header, &chain.SealParameters{
+		Genesis: s.genesis, Parent: parent, Roots: roots, UnixTime: s.getUnixTime(),
+		VoidIndex: chain.FindVoidIndex(entries, header.Solo), UncommittedIndex: new(countCommitted(entries, committed)),
+		ConfigChanges: s.chain.Ledger().GetSchedule().Changes,
+	}, s.signer)
 }
 
 func (s *Sequencer) startBlock(lastSeal *chain.Entry) {
@@ -146,7 +153,11 @@ func (s *Sequencer) isTimestampStale(header *chain.EntryHeader) bool {
 }
 
 func (s *Sequencer) newHeader(kind chain.Kind) chain.EntryHeader {
-	header := s.chain.Ledger().GetSchedule().NewChildHeader(s.chain.Head(), kind, s.getUnixTime)
+	return s.newChildHeader(s.chain.Head(), kind)
+}
+
+func (s *Sequencer) newChildHeader(parent *chain.Entry, kind chain.Kind) chain.EntryHeader {
+	header := s.chain.Ledger().GetSchedule().NewChildHeader(parent, kind, s.getUnixTime)
 	header.Producer, header.Epoch, header.Solo = s.index, s.block.epoch, s.block.isSolo
 	return header
 }

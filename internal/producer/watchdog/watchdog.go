@@ -7,7 +7,7 @@
 //     step, or it travelled in messages to the sealer before that step. A proof therefore rests on causality
 //     alone. Delay, loss, replay and the clocks of other nodes can make it older, but never too recent.
 //  3. The deadline is at most 1.45 s after a proof, or after the moment at which this producer began to run.
-//     Only the first pause after a proof counts as such a moment.
+//     The end of a pause adds pauseGrace, and more only while the peers report seals. No step counts as a pause.
 //  4. The producer tests the deadline first in every step, and no step is long. From the deadline on it seals
 //     on the head that it has applied, whatever its role, its disk, its peers and the log say.
 //
@@ -34,6 +34,8 @@ const (
 	// of maxBlockDuration and the same transit, up to maxTimeout.
 	maxBlockDuration = 1050 * time.Millisecond
 	maxTimeout       = 1450 * time.Millisecond
+	// pauseGrace is the time for a producer that was paused to receive its peers' next statuses.
+	pauseGrace = 100 * time.Millisecond
 )
 
 // Proof says that a seal of block Height was published after the local time At.
@@ -44,11 +46,11 @@ type Proof struct {
 
 // Watchdog holds one producer's deadline.
 type Watchdog struct {
-	minTimeout, maxTimeout, maxBlockDuration time.Duration
+	minTimeout, maxTimeout, maxBlockDuration, pauseGrace time.Duration
 	// proof is the newest proof. Its time and the deadline never decrease.
 	proof    Proof
 	deadline monotime.Time
-	// restartedAt is the argument of the last Restart.
+	// restartedAt is the argument of the last Restart, or the end of the last pause that has counted.
 	restartedAt monotime.Time
 	// ownHeight is the height of the newest proof if this producer published that seal, or else 0. A peer's seal of
 	// the same height is no progress to a client, so its proof is ignored. That only makes the deadline earlier.
@@ -62,6 +64,7 @@ func New(now monotime.Time, genesis *chain.Genesis, rank int) *Watchdog {
 	w := &Watchdog{
 		minTimeout: genesis.Scale(minTimeout + time.Duration(rank)*timeoutStagger),
 		maxTimeout: genesis.Scale(maxTimeout), maxBlockDuration: genesis.Scale(maxBlockDuration),
+		pauseGrace: genesis.Scale(pauseGrace),
 	}
 	w.Restart(now)
 	return w
@@ -75,11 +78,32 @@ func (w *Watchdog) Restart(now monotime.Time) {
 // RecordStoredHeight records the greatest height on the disk at the start. Clients have seen it, so a proof of another seal of it is ignored.
 func (w *Watchdog) RecordStoredHeight(height uint64) { w.storedHeight = height }
 
-// RecordPause records a pause that ended at now. It restarts only a deadline that a proof has set, because a process that
+// RecordPause records a pause that ended at now. It moves only a deadline that a proof has set, because a process that
 // is starved of CPU pauses before every step, and must still seal.
 func (w *Watchdog) RecordPause(now monotime.Time) {
 	if w.deadline <= w.proof.At+w.maxTimeout {
-		w.Restart(now)
+		w.restartedAt = now
+		w.deadline = max(w.deadline, now+w.pauseGrace)
+	}
+}
+
+// Postpone moves the deadline to until, but at most to one timeout after the end of the last pause. A seal that was
+// published during a pause yields no recent proof, because the producer sent no reading of its clock meanwhile.
+func (w *Watchdog) Postpone(until monotime.Time) {
+	w.deadline = max(w.deadline, min(until, w.restartedAt+w.minTimeout))
+}
+
+// RecordReportedSeal calls Postpone for a seal that a peer dates at sealedAt, an estimate and no proof.
+func (w *Watchdog) RecordReportedSeal(sealedAt monotime.Time) {
+	if w.proof.At < w.restartedAt {
+		w.Postpone(sealedAt + w.minTimeout)
+	}
+}
+
+// RecordBacklog calls Postpone for a status that was queued, and has arrived at now. Newer ones follow it.
+func (w *Watchdog) RecordBacklog(now monotime.Time) {
+	if w.proof.At < w.restartedAt {
+		w.Postpone(now + w.pauseGrace)
 	}
 }
 

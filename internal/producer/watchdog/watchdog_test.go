@@ -100,3 +100,20 @@ func TestDeadlineForANewHeightIsStaggered(t *testing.T) {
 		require.True(t, w.IsHeightExpired(deadline, 4, at(100)))
 	}
 }
+
+func TestPauseMovesTheDeadlineOnlyAsFarAsPeersReportSeals(t *testing.T) {
+	w := New(start, chain.NewDefaultGenesis(), 0)
+	w.RecordProof(at(1010), Proof{Height: 1, At: at(1000)})
+	w.RecordReportedSeal(at(1200))
+	require.Equal(t, at(2350), w.GetDeadline(), "a report counts only after a pause")
+
+	w.RecordPause(at(2300))
+	require.Equal(t, at(2400), w.GetDeadline())
+	w.RecordBacklog(at(2380))
+	require.Equal(t, at(2480), w.GetDeadline())
+	w.RecordReportedSeal(at(2000))
+	require.Equal(t, at(3350), w.GetDeadline())
+	w.RecordReportedSeal(at(3000))
+	w.RecordPause(at(3640))
+	require.Equal(t, at(3650), w.GetDeadline(), "one timeout after the first pause is the limit")
+}

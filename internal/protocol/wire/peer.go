@@ -80,6 +80,8 @@ type PeerStatus struct {
 	QuorumRoundTrip Microseconds `proto:"45"`
 	// IsOverloaded is set by a producer that has recently been too slow for a heavy load as the leader.
 	IsOverloaded bool `proto:"49"`
+	// LacksQuorum is set by one of more than three producers that has no working links to a quorum of voters.
+	LacksQuorum bool `proto:"50"`
 	// LeaderPriority is the sender's chain.SettingLeaderPriority, so that producers at different heights agree on it.
 	LeaderPriority uint8 `proto:"46"`
 	// EchoDelay is the time since the status with EchoClock arrived.

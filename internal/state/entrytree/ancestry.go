@@ -1,6 +1,7 @@
 package entrytree
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -73,6 +74,29 @@ func (t *Tree) GetPath(afterSequence uint64, tip *chain.Entry) []*chain.Entry {
 	}
 	slices.Reverse(parts)
 	return slices.Concat(parts...)
+}
+
+// IteratePath yields the entries of GetPath, at a cost that grows only with the number that the caller takes.
+func (t *Tree) IteratePath(afterSequence uint64, tip *chain.Entry) iter.Seq[*chain.Entry] {
+	const windowLength = 4096
+	return func(yield func(*chain.Entry) bool) {
+		for start := afterSequence; start < tip.Sequence; start += windowLength {
+			for _, entry := range t.GetPath(start, t.GetAncestor(tip, min(start+windowLength, tip.Sequence))) {
+				if !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// CountForkEntries returns the number of entries after Final that are not in the chain of tip, a descendant of Final.
+func (t *Tree) CountForkEntries(tip *chain.Entry) int {
+	count := 0
+	for block := t.final.Block + 1; len(t.blocks[block]) > 0; block++ {
+		count += len(t.blocks[block])
+	}
+	return count - int(tip.Sequence-t.final.Sequence)
 }
 
 // FindCommonAncestor returns the newest entry in the chains of both first and second, two entries

@@ -4,6 +4,7 @@ package entrytree
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -46,7 +47,9 @@ type Tree struct {
 
 	orphans     map[common.Hash][]*chain.Entry
 	orphanBytes int
-	quarantine  quarantine
+	// orphanParents lists the connected entries whose children are still in orphans.
+	orphanParents []common.Hash
+	quarantine    quarantine
 	// finality is indexed by the block number modulo finalitySlotCount.
 	finality map[uint64]chain.FinalityCertificate
 }
@@ -79,6 +82,9 @@ func (t *Tree) Best() *chain.Entry { return t.best }
 // ByteCount returns the estimated memory of the entries.
 func (t *Tree) ByteCount() int { return t.byteCount }
 
+// CountEntries returns the number of connected entries.
+func (t *Tree) CountEntries() int { return len(t.entries) }
+
 // Get returns the entry with that hash, or nil.
 func (t *Tree) Get(hash common.Hash) *chain.Entry { return t.entries[hash] }
 
@@ -89,7 +95,10 @@ func (t *Tree) Lacks(position chain.Position) bool {
 
 // Insert adds entry, or keeps it until its parent arrives. It returns the entries that became
 // connected, parents first: entry itself and any descendants that waited for it.
-func (t *Tree) Insert(entry *chain.Entry) []*chain.Entry {
+func (t *Tree) Insert(entry *chain.Entry) []*chain.Entry { return t.InsertUpTo(entry, math.MaxInt) }
+
+// InsertUpTo is Insert, but connects only about maxOrphanCount orphans, and leaves the others to ConnectOrphans.
+func (t *Tree) InsertUpTo(entry *chain.Entry, maxOrphanCount int) []*chain.Entry {
 	if !t.Lacks(entry.Position()) {
 		return nil
 	}
@@ -97,11 +106,25 @@ func (t *Tree) Insert(entry *chain.Entry) []*chain.Entry {
 		t.addOrphan(entry)
 		return nil
 	}
-	connected := []*chain.Entry{entry}
-	for index := 0; index < len(connected); index++ {
-		t.connect(connected[index])
-		if len(t.orphans) > 0 {
-			connected = append(connected, t.takeOrphans(connected[index].Hash)...)
+	t.connect(entry)
+	return append([]*chain.Entry{entry}, t.ConnectOrphans(maxOrphanCount)...)
+}
+
+// HasConnectableOrphans reports whether ConnectOrphans has work.
+func (t *Tree) HasConnectableOrphans() bool { return len(t.orphanParents) > 0 }
+
+// ConnectOrphans connects and returns orphans whose parent is connected, parents first. It exceeds maxCount only by the
+// siblings of the last.
+func (t *Tree) ConnectOrphans(maxCount int) (connected []*chain.Entry) {
+	for len(t.orphanParents) > 0 && len(connected) < maxCount {
+		parent := t.orphanParents[0]
+		t.orphanParents = slices.Delete(t.orphanParents, 0, 1)
+		for _, child := range t.takeOrphans(parent) {
+			// A finalization may have removed the parent, and a second copy of the child may have arrived.
+			if t.entries[parent] != nil && t.Lacks(child.Position()) {
+				t.connect(child)
+				connected = append(connected, child)
+			}
 		}
 	}
 	return connected
@@ -124,6 +147,9 @@ func (t *Tree) connect(entry *chain.Entry) {
 	t.blocks[entry.Block] = append(t.blocks[entry.Block], entry)
 	t.byteCount += entry.EstimateMemory()
 	t.updateBest(entry)
+	if len(t.orphans[entry.Hash]) > 0 {
+		t.orphanParents = append(t.orphanParents, entry.Hash)
+	}
 }
 
 func (t *Tree) updateBest(entry *chain.Entry) {

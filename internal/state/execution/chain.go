@@ -13,6 +13,9 @@ import (
 // DefaultStepPaymentCount is the default argument of FindStop. Applying that many payments takes about 10 ms.
 const DefaultStepPaymentCount = 16384
 
+// MaxStepEntryCount bounds the entries of one step, each of which has a cost even without payments.
+const MaxStepEntryCount = 4096
+
 // Chain is the sequence of entries that has been applied to a ledger. The part after the final seal,
 // the tail, can be reverted. It is deterministic, and safe for concurrent readers while no writer runs.
 // Other readers use Share.
@@ -22,9 +25,11 @@ type Chain struct {
 	// tail is append-only within its capacity, so a slice of it stays valid after later changes.
 	tail []*chain.Entry
 	// tailBytes is the estimated memory of tail.
-	tailBytes   int
-	checkpoints checkpointList
-	work        Work
+	tailBytes int
+	// finalizedCount is the number of final entries that may precede tail in its array.
+	finalizedCount int
+	checkpoints    checkpointList
+	work           Work
 
 	// reader is nil while shareCount is 0.
 	reader     *Reader
@@ -112,7 +117,7 @@ func (c *Chain) FindStop(tree *entrytree.Tree, target *chain.Entry, paymentCount
 	if target.Block <= c.final.Block+1 || target == c.Head() {
 		return target
 	}
-	for _, entry := range tree.GetPath(tree.FindCommonAncestor(c.Head(), target).Sequence, target) {
+	for entry := range tree.IteratePath(tree.FindCommonAncestor(c.Head(), target).Sequence, target) {
 		paymentCount -= entry.EstimateWork()
 		if paymentCount <= 0 && entry.Kind == chain.KindSeal {
 			return entry
@@ -135,7 +140,8 @@ func (c *Chain) FindEntryStop(tree *entrytree.Tree, target *chain.Entry, payment
 		paymentCount -= entry.EstimateWork()
 	}
 	stop := ancestor
-	for _, entry := range tree.GetPath(ancestor.Sequence, target) {
+	limit := tree.GetAncestor(target, min(target.Sequence, ancestor.Sequence+MaxStepEntryCount))
+	for _, entry := range tree.GetPath(ancestor.Sequence, limit) {
 		if paymentCount <= 0 && entry.Kind == chain.KindBatch {
 			break
 		}
@@ -185,7 +191,12 @@ func (c *Chain) Finalize(seal *chain.Entry) []*chain.Block {
 			blocks = append(blocks, &chain.Block{Entries: slices.Clone(c.tail[index-int(entry.Offset) : index+1])})
 		}
 	}
-	c.final, c.tail = seal, slices.Clone(c.tail[finalCount:])
+	c.final, c.tail = seal, c.tail[finalCount:]
+	c.finalizedCount += finalCount
+	if c.finalizedCount >= len(c.tail) {
+		// A copy frees the final entries. One at each call would be quadratic in the length of a long tail.
+		c.tail, c.finalizedCount = slices.Clone(c.tail), 0
+	}
 	return blocks
 }
 

@@ -11,6 +11,7 @@ import (
 type blockPublisher struct {
 	publishedBlock atomic.Pointer[chain.Block]
 	blockChanged   broadcast.Signal
+	isOutdated     atomic.Bool
 }
 
 // PublishBlock shows block as the backend's own, whatever its view holds.
@@ -24,3 +25,9 @@ func (p *blockPublisher) GetPublishedBlock() (*chain.Block, <-chan struct{}) {
 	changed := p.blockChanged.GetChannel()
 	return p.publishedBlock.Load(), changed
 }
+
+// OutdatePublishedBlock makes IsPublishedBlockCurrent return false.
+func (p *blockPublisher) OutdatePublishedBlock() { p.isOutdated.Store(true) }
+
+// IsPublishedBlockCurrent implements chainview.BlockPublisher.
+func (p *blockPublisher) IsPublishedBlockCurrent() bool { return !p.isOutdated.Load() }

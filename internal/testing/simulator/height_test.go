@@ -88,10 +88,22 @@ func TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight(t *testing.T) {
 	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(4*time.Second, noNewHeight) })
 }
 
-func TestKnownIssueAbandonedChainIsTooFarAhead(t *testing.T) {
+func TestLeaderPassesAnAbandonedChainThatIsFarAhead(t *testing.T) {
 	t.Parallel()
 	s := newHeightScenario(t)
 	_, heal := s.buildLongerAbandonedChain((pacer.MaxRepeatedHeightCount + 10) * time.Second)
+	heal()
+	s.advance(4 * time.Second)
+}
+
+// Each block costs every node CPU time, so the leader repeats at most 256 heights in an interval.
+func TestKnownIssueAbandonedChainIsTooFarAhead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the chain takes 10 minutes of virtual time")
+	}
+	t.Parallel()
+	s := newHeightScenario(t)
+	_, heal := s.buildLongerAbandonedChain(600 * time.Second)
 	heal()
 	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(4*time.Second, noNewHeight) })
 }

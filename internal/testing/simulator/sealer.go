@@ -94,7 +94,7 @@ func (s *sealer) handleMessage(now monotime.Time, received *input) {
 func (s *sealer) step(now monotime.Time) monotime.Time {
 	wakeAt := s.machine.Step(now)
 	s.keys.FollowLedger(s.machine.GetLedgerState(now))
-	s.processor.chargeWork()
+	s.machine.RecordStepDuration(s.processor.chargeWork() - s.cluster.now)
 	return wakeAt
 }
 

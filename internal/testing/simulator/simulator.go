@@ -155,6 +155,9 @@ func Run(fullSeed uint64, tracer Tracer) Result {
 		if seed%8 >= 5 {
 			c.requireSmallestQuorum()
 		}
+		if seed%8 == 4 && c.getMaxFailureCount() > 1 {
+			c.requireProgressInLinkGraphs()
+		}
 		c.waitForFinalHeight(lastChangeHeight)
 		if c.changesDistance {
 			c.requireRotation()

@@ -168,6 +168,19 @@ func (e *Election) passesPreVote(now monotime.Time) bool {
 	})
 }
 
+// LacksQuorum returns wire.PeerStatus.LacksQuorum. Of three members, any two that hear each other are a quorum.
+func (e *Election) LacksQuorum(now monotime.Time) bool {
+	return e.members.ToleratesSeveralFailures() && !e.peers.HasResponsiveQuorum(now)
+}
+
+// DropHopelessProposal ends a proposal that only a minority can grant. Its promisers would wait for it, and refuse a
+// candidate that reaches a quorum.
+func (e *Election) DropHopelessProposal(now monotime.Time) {
+	if now-e.proposal.At > e.timeouts.TakeoverTimeout && e.LacksQuorum(now) {
+		e.proposal = Proposal{}
+	}
+}
+
 // HasLockedOutFollower reports whether a voter follows this leader, but has promised a greater epoch that has not
 // begun. It accepts nothing until the leader hands over, which one with the greatest priority would never do.
 // Of three members, a leader without the other follower is about to step down anyway.

@@ -168,10 +168,10 @@ func (e *Election) adoptRelayTimeout(now monotime.Time) {
 }
 
 // DeferToSoloLeader makes a follower wait for p, a solo leader, unless a quorum can form only without it.
-// A solo leader that can vote is the better candidate, because its open loses none of its blocks.
+// A solo leader that reaches a quorum is the better candidate, because its open loses none of its blocks.
 func (e *Election) DeferToSoloLeader(now monotime.Time, p *tracker.Peer) {
 	hasPromisedOwnProposal := e.proposal.Epoch == e.acceptor.Promised()
-	isBetterCandidate := e.peers.IsResponsiveVoter(now, p) && !hasPromisedOwnProposal
+	isBetterCandidate := e.peers.IsResponsiveVoter(now, p) && !p.Status.LacksQuorum && !hasPromisedOwnProposal
 	if e.role == RoleFollower && (isBetterCandidate || !e.peers.HasResponsiveQuorum(now)) {
 		e.proposal = Proposal{}
 		e.recordLeader(max(e.leaderSeenAt, p.Link.GetLastArrival()), p.Index)

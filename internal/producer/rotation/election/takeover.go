@@ -48,11 +48,11 @@ func (e *Election) getTakeoverIndex(now monotime.Time, turnOwner uint8, ownRank 
 }
 
 // countPrecedingRivals is getTakeoverIndex for more than three members, where the stagger of each producer that is down
-// would add up. It counts only the responsive voters.
+// would add up. It counts only the responsive voters that reach a quorum.
 func (e *Election) countPrecedingRivals(now monotime.Time, turnOwner uint8, ownRank tracker.Rank) int {
 	count := 0
 	for _, p := range e.peers.List() {
-		if p.Index == e.lastLeader || !e.peers.IsResponsiveVoter(now, p) || p.Status.Resigned {
+		if p.Index == e.lastLeader || !e.peers.IsResponsiveVoter(now, p) || p.Status.Resigned || p.Status.LacksQuorum {
 			continue
 		}
 		precedes := e.members.GetTakeoverRank(turnOwner, p.Index) < e.members.GetTakeoverRank(turnOwner, e.self)

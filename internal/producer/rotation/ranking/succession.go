@@ -52,14 +52,15 @@ func (r *Ranker) SelectNextLeader(now monotime.Time, tip Tip) uint8 {
 	return successor.Index
 }
 
-// canSucceed reports whether p is live, caught up, and has a disk that lets it open in time.
+// canSucceed reports whether p is live, caught up, reaches a quorum, and has a disk that lets it open in time.
 func (r *Ranker) canSucceed(now monotime.Time, p *tracker.Peer, tip Tip) bool {
 	if !r.peers.IsResponsiveVoter(now, p) || now-p.Link.GetLastArrival() >= r.timeouts.PeerAckTimeout {
 		return false
 	}
 	isCaughtUp := p.Status.Ack.Epoch == tip.Epoch && p.Status.Ack.Block+1 >= tip.Block
 	isFollowing := p.Status.Leader != wire.NoProducer
-	return isCaughtUp && isFollowing && !p.Status.Resigned && p.GetDiskLatency() < r.timeouts.SlowDisk/2
+	canLead := !p.Status.Resigned && !p.Status.LacksQuorum
+	return isCaughtUp && isFollowing && canLead && p.GetDiskLatency() < r.timeouts.SlowDisk/2
 }
 
 // rankSuccessor returns the rank of p as the successor of this leader.

@@ -27,21 +27,27 @@ type Options struct {
 	GreatestHeight uint64
 	// IsBehind reports whether the producer knows of a final block that it lacks.
 	IsBehind func() bool
+	// HasPendingChange reports whether a configuration change waits for its height.
+	HasPendingChange func() bool
 }
 
 // Timer times the seal after the newest one in the chain of a producer's head.
 type Timer struct {
-	genesis  *chain.Genesis
-	peers    *tracker.Tracker
-	timeouts *timing.Timeouts
-	isBehind func() bool
+	genesis                    *chain.Genesis
+	peers                      *tracker.Tracker
+	timeouts                   *timing.Timeouts
+	isBehind, hasPendingChange func() bool
 
 	pacer    pacer.Pacer
 	watchdog *watchdog.Watchdog
 	// lastSealDeadline is the watchdog's deadline just before this producer wrote that seal, or 0 if it adopted it.
 	lastSealDeadline monotime.Time
+	// publishedHeight is the greatest height that this process has published, on any chain.
+	publishedHeight uint64
 	// contestedBlock is the greatest result of findContestedBlock.
 	contestedBlock uint64
+	// reportedSealAt is the newest time of a seal by the peers' statuses, and backlogAt the last arrival of a queued one.
+	reportedSealAt, backlogAt monotime.Time
 }
 
 // New returns the timer of a producer that starts at now.
@@ -50,8 +56,9 @@ func New(now monotime.Time, options Options) *Timer {
 	pacerConfig := pacer.Config{Interval: interval, MaxScheduleSlip: options.Timeouts.MaxScheduleSlip}
 	t := &Timer{
 		genesis: options.Genesis, peers: options.Peers, timeouts: options.Timeouts, isBehind: options.IsBehind,
-		pacer:    pacer.New(pacerConfig, options.Height, options.DueAt-interval),
-		watchdog: watchdog.New(now, options.Genesis, options.Peers.Members().GetRank(options.Peers.Self())),
+		hasPendingChange: options.HasPendingChange,
+		pacer:            pacer.New(pacerConfig, options.Height, options.DueAt-interval),
+		watchdog:         watchdog.New(now, options.Genesis, options.Peers.Members().GetRank(options.Peers.Self())),
 	}
 	t.pacer.RecordHeight(options.GreatestHeight, now)
 	t.watchdog.RecordStoredHeight(options.GreatestHeight)
@@ -116,7 +123,9 @@ func (t *Timer) GetRepeatTime() monotime.Time { return t.pacer.GetRepeatTime() }
 // IsNewHeightOverdue reports whether another chain is ahead, so that the next seal is due at once.
 // A chain that lacks a final block is abandoned already, however fast it grows.
 func (t *Timer) IsNewHeightOverdue(now monotime.Time) bool {
-	return t.pacer.IsNewHeightOverdue(now) && !t.isBehind()
+	// The repetition of a far longer chain would use up the whole notice of a change.
+	isOverdue := t.pacer.IsNewHeightOverdue(now) || t.pacer.IsFarBehind() && !t.hasPendingChange()
+	return isOverdue && !t.isBehind()
 }
 
 // GetAdoptionTime returns when the producer wrote or adopted the newest seal.
@@ -130,7 +139,14 @@ func (t *Timer) IsLeaderSealDue(now monotime.Time) bool {
 
 // IsSoloSealDue reports whether a solo leader should seal now.
 func (t *Timer) IsSoloSealDue(now monotime.Time) bool {
-	return now >= t.GetSealTime() || t.IsNewHeightOverdue(now)
+	// The clients of a producer that lacks a final block have seen its own heights, so it passes those at least.
+	isWorthRepeating := !t.isBehind() || t.pacer.GetHeight() <= t.publishedHeight && t.isOwnHeightGreatest(now)
+	return now >= t.GetSealTime() || t.pacer.IsNewHeightOverdue(now) && isWorthRepeating
+}
+
+func (t *Timer) isOwnHeightGreatest(now monotime.Time) bool {
+	greatestHeight, _ := t.pacer.GetGreatestHeight(now)
+	return greatestHeight == t.publishedHeight
 }
 
 // mustSealAtOnce reports whether this leader's open height is contested, or a follower has published it, so that

@@ -61,7 +61,7 @@ type Timeouts struct {
 	// SlowDisk is the write latency at which a producer counts as failed for a peer that needs less than half of it.
 	SlowDisk time.Duration
 
-	// MinPauseDuration is the time between two steps from which the process counts as paused, and so as not up.
+	// MinPauseDuration is the time between the end of a step and the next from which the process counts as paused.
 	MinPauseDuration time.Duration
 	// MinListenDuration is the least wait for the peers after a start, however long the state took to load.
 	MinListenDuration time.Duration

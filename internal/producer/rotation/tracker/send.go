@@ -45,7 +45,7 @@ func hasElectionChange(last, next *wire.PeerStatus) bool {
 	return next.Promise != last.Promise || next.Promised != last.Promised ||
 		next.Proposal != last.Proposal || next.Handover != last.Handover ||
 		next.Leader != last.Leader || next.LeadingEpoch != last.LeadingEpoch || next.LeadingSolo != last.LeadingSolo ||
-		next.Voter != last.Voter || GetRank(next) != GetRank(last)
+		next.Voter != last.Voter || next.LacksQuorum != last.LacksQuorum || GetRank(next) != GetRank(last)
 }
 
 func hasProgressChange(last, next *wire.PeerStatus) bool {

@@ -1,0 +1,80 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// decodeLinkGraph returns the undirected graph that has a link for each bit of linkMask.
+func (c *cluster) decodeLinkGraph(linkMask int) (graph linkGraph) {
+	for first := range c.iterate(c.producers) {
+		for _, second := range c.nodes[:first.index] {
+			if linkMask&1 != 0 {
+				graph[first.index] |= second.toSet()
+				graph[second.index] |= first.toSet()
+			}
+			linkMask >>= 1
+		}
+	}
+	return graph
+}
+
+func newLinkGraphScenario(t *testing.T, seed uint64, leaderPriorities []uint64) scenario {
+	return newScenario(t, seed, func(parameters *settings) {
+		parameters.producerCount, parameters.gatewayCount, parameters.leaderPriorities = 5, 2, leaderPriorities
+		parameters.turnLength, parameters.paymentPeriod = 1, 100*millisecond
+		parameters.allowsVoids, parameters.allowsWithdrawnBlocks = true, true
+	})
+}
+
+func TestFinalityInEveryGraphInWhichAProducerReachesAQuorum(t *testing.T) {
+	t.Parallel()
+	const graphCount = 1 << 10
+	stride := 1
+	if testing.Short() {
+		stride = 37
+	}
+	for linkMask := 0; linkMask < graphCount; linkMask += stride {
+		t.Run(fmt.Sprint(linkMask), func(t *testing.T) {
+			t.Parallel()
+			var leaderPriorities []uint64
+			if linkMask%3 == 0 {
+				leaderPriorities = []uint64{2, 1, 1, 0, 0}
+			}
+			s := newLinkGraphScenario(t, uint64(linkMask), leaderPriorities)
+			graph := s.decodeLinkGraph(linkMask)
+			if s.hasQuorumCenter(&graph) {
+				s.applyLinkGraph(&graph)
+				s.requireSteadyFinality()
+				s.requireNoViolation()
+			}
+		})
+	}
+}
+
+// The first producer leads a solo epoch, and keeps a link only to the one that reaches a quorum.
+func TestQuorumFormsBesideASoloLeaderThatReachesNone(t *testing.T) {
+	t.Parallel()
+	s := newLinkGraphScenario(t, 1, nil)
+	first, center, third := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.applyToEach(s.nodes[3].toSet()|s.nodes[4].toSet(), (*node).stop)
+	s.cut(first.toSet(), third.toSet(), false)
+	resumeThird := third.pause()
+	resume := center.pause()
+	s.advance(2 * time.Second)
+	resume()
+	s.advance(time.Second)
+	resumeThird()
+	s.requireSteadyFinality()
+	s.requireNoViolation()
+}
+
+func TestLeaderDoesNotHandOverToAProducerThatReachesNoQuorum(t *testing.T) {
+	t.Parallel()
+	s := newLinkGraphScenario(t, 1, []uint64{2, 1, 0, 0, 0})
+	preferred, lastPeer := s.nodes[0], s.nodes[1]
+	s.cut(preferred.toSet(), s.producers&^preferred.toSet()&^lastPeer.toSet(), false)
+	s.requireSteadyFinality()
+	s.requireNoViolation()
+}

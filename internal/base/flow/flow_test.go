@@ -58,3 +58,17 @@ func TestRecentMinimumForgetsAfterTwoPeriods(t *testing.T) {
 		require.Equal(t, expected, minimum.Get(), "sample %d", index)
 	}
 }
+
+func TestQueueOfOtherTrafficWidensAWindowByABoundedTime(t *testing.T) {
+	var window Window
+	now := monotime.Origin
+	for number, roundTrip := range []time.Duration{time.Millisecond, 600 * time.Millisecond, 600 * time.Millisecond} {
+		window.RecordSent(now, uint64(number), 1000)
+		now += roundTrip
+		window.RecordDelivered(now, uint64(number))
+	}
+	window.RecordReceived(now, 1<<20)
+	expected := GetWindowBytes(window.rate.GetBytesPerSecond(now), time.Millisecond+maxWindowRoundTripExcess)
+	require.Equal(t, 600*time.Millisecond, window.GetRoundTrip())
+	require.Equal(t, expected, window.GetSize(now))
+}

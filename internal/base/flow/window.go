@@ -10,6 +10,10 @@ import (
 // arrive within it, and have no effect.
 const windowRoundTripPeriod = 50 * time.Millisecond
 
+// maxWindowRoundTripExcess bounds what a round trip above the long-term minimum adds to a window. Other traffic on the
+// link may have delayed the samples, and the window would then refill the link as soon as that queue has drained.
+const maxWindowRoundTripExcess = 100 * time.Millisecond
+
 // GetWindowBytes returns the bytes that may be in transit on a path with that delivery rate and round trip. On a full
 // path they wait for about MaxQueueingDelay. On any other they let the rate grow.
 func GetWindowBytes(bytesPerSecond float64, roundTrip time.Duration) int {
@@ -24,6 +28,8 @@ type Window struct {
 	rate      RateMeter
 	// roundTrip has only samples of messages with few bytes before them, so that the window's own queue cannot widen it.
 	roundTrip RecentMinimum[time.Duration]
+	// leastRoundTrip has the same samples, over leastRoundTripPeriod.
+	leastRoundTrip RecentMinimum[time.Duration]
 }
 
 type sentMessage struct {
@@ -49,6 +55,7 @@ func (w *Window) RecordDelivered(now monotime.Time, number uint64) {
 		w.rate.Add(now, message.byteCount)
 		if message.isUnqueued {
 			w.roundTrip.Record(now, windowRoundTripPeriod, now-message.sentAt)
+			w.leastRoundTrip.Record(now, leastRoundTripPeriod, now-message.sentAt)
 		}
 	}
 	w.messages = w.messages[:copy(w.messages, w.messages[deliveredCount:])]
@@ -74,7 +81,8 @@ func (w *Window) GetQueueingDelay(now monotime.Time) time.Duration {
 
 // GetSize returns the bytes that may be undelivered.
 func (w *Window) GetSize(now monotime.Time) int {
-	return GetWindowBytes(w.rate.GetBytesPerSecond(now), w.roundTrip.Get())
+	roundTrip := min(w.roundTrip.Get(), w.leastRoundTrip.Get()+maxWindowRoundTripExcess)
+	return GetWindowBytes(w.rate.GetBytesPerSecond(now), roundTrip)
 }
 
 // GetRoom returns the bytes that may be sent now. It is not positive while the window is full.

@@ -18,11 +18,12 @@
 
 - A retry by a balancer or a light gateway has the tag of its first attempt, and gets the same blocks.
 - A node that resumes from a pause advances no cursor for a client that has closed its connection.
+- Without a retrying balancer, the client's own node confirms the logs to the producers as it writes them, and the next poll repeats unconfirmed ones. The first version lacked this: with 15 ms to the producers and nine kills and pauses, one of 40 listeners, viem at a light gateway, lost 3 of 245 deposits. The second needed the confirmation behind balancers too, where one listener of 80 then got 2 deposits twice.
 - The result has its room in the response budget before the cursor advances, and is sent even if that write fails.
 - `eth_newFilter` succeeds without a quorum, and `eth_uninstallFilter` reports a failure as `false`, because ethers never repeats the first and crashes on an error of the second.
 
-**Limits.** An answer that is lost behind the last retrying proxy loses its logs, as on any Ethereum node. A filter ends when all producers that hold it restart between two polls.
+**Limits.** An answer that is lost after a node has written it loses its logs, as on any Ethereum node, unless a balancer retries. Without one, a node that fails in that moment cannot confirm, so the logs come twice. A filter ends when all producers that hold it restart between two polls.
 
-**Tests.** `TestDefaultListenersGetEachDepositOnce` runs both libraries with their defaults behind nginx, HAProxy and a plain proxy, and fails without the filter methods. `TestFilterDeliversEachLogOnceOnAnyNode`, `TestFilterLosesNoLogToAFailure`, `TestAbandonedPollDoesNotAdvanceItsFilter` and `TestFilterCursorIsTheNewestOfAQuorumThatHasOne` cover the parts.
+**Tests.** `TestDefaultListenersGetEachDepositOnce` runs both libraries with their defaults behind nginx, HAProxy and a plain proxy, and fails without the filter methods. `TestFilterDeliversEachLogOnceOnAnyNode`, `TestFilterLosesNoLogToAFailure`, `TestAbandonedPollLosesNoLog` and `TestFilterCursorIsTheNewestOfAQuorumThatHasOne` cover the parts.
 
-**Cost.** Each poll makes two small requests to every producer, and needs a quorum. A producer holds up to about 40 MB of cursors. Until a majority of the producers is upgraded, `eth_newFilter` gives -32601 as before.
+**Cost.** Each poll makes two small requests to every producer, or three with logs, and needs a quorum. A producer holds up to about 40 MB of cursors. Until a majority of the producers is upgraded, `eth_newFilter` gives -32601 as before.

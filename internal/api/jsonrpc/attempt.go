@@ -14,6 +14,9 @@ import (
 // noRequestTag is the ID with which a light gateway of an earlier release forwards every call.
 const noRequestTag = 1
 
+// BalancerTagBit is set in the request tag of a call that a load balancer repeats if its answer is lost.
+const BalancerTagBit = 1 << 63
+
 // GetRequestTag returns a number that is equal on every node for all attempts that a load balancer or a light gateway
 // makes at this call, and differs for other calls. It is 0 if the attempts cannot be recognized.
 func (c *Call) GetRequestTag() uint64 {
@@ -36,11 +39,30 @@ func (c *Call) GetRequestTag() uint64 {
 	binary.BigEndian.PutUint64(numbers[:], math.Float64bits(proxy.startSeconds))
 	binary.BigEndian.PutUint64(numbers[8:], uint64(c.index))
 	hash := sha256.Sum256(slices.Concat(numbers[:], proxy.requestID, []byte(c.request.id)))
-	return binary.BigEndian.Uint64(hash[:])
+	return binary.BigEndian.Uint64(hash[:]) | BalancerTagBit
 }
 
 // IsAbandoned reports whether the client has closed its connection, as it does after a timeout.
 func (c *Call) IsAbandoned() bool {
 	session := c.exchange.session
 	return session.ctx.Err() != nil || session.tcp != nil && session.tcp.HasPeerClosed()
+}
+
+// OnDelivery calls confirm, which must not block, just before the call's result is written to a client that is still
+// connected. It never does on a replica, because only the light gateway knows that.
+func (c *Call) OnDelivery(confirm func()) {
+	if !c.exchange.session.proxy.isLightGateway {
+		c.confirmDelivery = confirm
+		c.exchange.hasDeliveryHook.Store(true)
+	}
+}
+
+// runDeliveryHooks takes an exchange whose calls have all finished.
+func (e *exchange) runDeliveryHooks() {
+	for index := range e.calls {
+		call := &e.calls[index]
+		if call.confirmDelivery != nil && !call.hasFailed && !call.IsAbandoned() {
+			call.confirmDelivery()
+		}
+	}
 }

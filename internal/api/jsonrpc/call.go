@@ -43,6 +43,8 @@ type Call struct {
 	rule         access.Rule
 	isAuthorized bool
 	subscription *Subscription
+	// confirmDelivery is the argument of OnDelivery, or nil.
+	confirmDelivery func()
 }
 
 // Method returns the name of the method.

@@ -43,6 +43,8 @@ type exchange struct {
 	isShed bool
 	// delaysResponse is set by delayPolls.
 	delaysResponse bool
+	// hasDeliveryHook is set by Call.OnDelivery.
+	hasDeliveryHook atomic.Bool
 }
 
 // acquireRequestBytes counts what the parsed message holds until its last call has finished, and readMessage has not counted.
@@ -82,6 +84,9 @@ func (e *exchange) getFreeResultBytes() int {
 func (e *exchange) finishCall(mode flushMode) {
 	if e.unfinishedCount.Add(-1) > 0 {
 		return
+	}
+	if e.hasDeliveryHook.Load() {
+		e.runDeliveryHooks()
 	}
 	if e.smallRequestBytes > 0 {
 		e.session.release(e.session.server.smallRequestBytes, e.smallRequestBytes)

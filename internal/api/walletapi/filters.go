@@ -1,11 +1,15 @@
 package walletapi
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/go-json-experiment/json/jsontext"
@@ -22,9 +26,11 @@ import (
 //
 //  1. reads the cursor,
 //  2. encodes the logs of the final blocks from there on, and reserves room for them,
-//  3. advances the cursor, unless its client has left. From then on it must answer with the logs, whatever fails.
+//  3. advances the cursor, unless its client has left, and answers with the logs whatever then fails,
+//  4. confirms them to the producers, as the client's own node writes the response.
 //
-// A load balancer's next attempt at the same request gets the same blocks again.
+// The next poll gets the same blocks again if that confirmation is missing, or if it is a load balancer's next attempt
+// at the same request.
 
 const (
 	methodGetFilterChanges = "eth_getFilterChanges"
@@ -32,6 +38,10 @@ const (
 	maxFilterObjectBytes = 400 << 10
 	// maxFilterCallCount bounds the calls that wait for a quorum's cursor.
 	maxFilterCallCount = 16
+	// confirmationWait is how long a poll waits for the confirmation of the previous one, and how long a node repeats a
+	// confirmation that has failed. Both try every confirmationRetryDelay.
+	confirmationWait       = time.Second
+	confirmationRetryDelay = 50 * time.Millisecond
 )
 
 var (
@@ -60,7 +70,7 @@ func (a *api) registerFilterMethods(server *jsonrpc.Server, cursors chainview.Fi
 	f := filterAPI{a, cursors}
 	server.Handle("eth_newFilter", access.RuleAddress, withReadErrors(f.installFilter))
 	// withStaleMark may run a handler twice.
-	server.Handle(methodGetFilterChanges, access.RuleAddress, withReadErrors(f.getFilterChanges))
+	server.Handle(methodGetFilterChanges, access.RuleAddress, withConfirmation(cursors, withReadErrors(f.getFilterChanges)))
 	server.Handle("eth_getFilterLogs", access.RuleAddress, withReadErrors(a.withStaleMark(f.getFilterLogs)))
 	server.Handle("eth_uninstallFilter", access.RuleAddress, f.uninstallFilter)
 }
@@ -151,12 +161,19 @@ func (f filterAPI) getFilterChanges(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	cursor, err := f.readCursor(call, id)
+	tag := call.GetRequestTag()
+	for deadline := time.Now().Add(confirmationWait); err == nil; cursor, err = f.readCursor(call, id) {
+		isRetry, isConfirmed := tag != 0 && cursor.RequestTag == tag, cursor.ConfirmedBlock >= cursor.LastLogBlock
+		if isRetry || !isConfirmed && time.Now().After(deadline) {
+			return f.repeatPoll(call, filter, cursor)
+		}
+		if isConfirmed {
+			break
+		}
+		time.Sleep(confirmationRetryDelay)
+	}
 	if err != nil {
 		return nil, err
-	}
-	tag := call.GetRequestTag()
-	if tag != 0 && cursor.RequestTag == tag {
-		return f.repeatPoll(call, filter, cursor)
 	}
 	view := f.getHeldView()
 	logs, last, err := f.readLeadingLogs(call, filter, view, cursor.NextBlock, min(id.LastBlock, view.Final.Block))
@@ -176,6 +193,10 @@ func (f filterAPI) getFilterChanges(call *jsonrpc.Call) ([]byte, error) {
 		return nil, errAbandonedPoll
 	}
 	advanced := chainview.FilterCursor{NextBlock: last + 1, PreviousBlock: cursor.NextBlock, RequestTag: tag}
+	// A balancer's retry is exact, whereas a confirmation can be lost with its node.
+	if tag&jsonrpc.BalancerTagBit == 0 {
+		advanced.LastLogBlock = findLastLogBlock(logs)
+	}
 	// After an error some producers may have the cursor, so a refusal could lose the logs.
 	_, _ = f.cursors.MergeFilterCursor(call.Context(), id.Key, advanced)
 	return logs, nil
@@ -195,7 +216,7 @@ func (f filterAPI) readLeadingLogs(
 	}
 }
 
-// repeatPoll answers another attempt at the request that has advanced cursor.
+// repeatPoll returns the logs of the poll that has advanced cursor.
 func (f filterAPI) repeatPoll(call *jsonrpc.Call, filter *logFilter, cursor chainview.FilterCursor) ([]byte, error) {
 	view, last := f.getHeldView(), cursor.NextBlock-1
 	if view.Final.Block < last {
@@ -225,13 +246,42 @@ func (f filterAPI) repeatPoll(call *jsonrpc.Call, filter *logFilter, cursor chai
 	return append(all, ']'), nil
 }
 
-// refuseAbandonedCalls is the check of getFilterChanges for a light gateway, whose replica cannot see the client.
-func refuseAbandonedCalls(forward jsonrpc.Handler) jsonrpc.Handler {
+// findLastLogBlock returns the block of the last log of an encoded array, or 0. No string in it has a quote.
+func findLastLogBlock(logs []byte) uint64 {
+	const member = `"blockNumber":"0x`
+	start := bytes.LastIndex(logs, []byte(member))
+	if start < 0 {
+		return 0
+	}
+	digits, _, _ := bytes.Cut(logs[start+len(member):], []byte(`"`))
+	block, _ := strconv.ParseUint(string(digits), 16, 64)
+	return block
+}
+
+// withConfirmation adds step 4 to poll, which a light gateway forwards.
+func withConfirmation(cursors chainview.FilterCursors, poll jsonrpc.Handler) jsonrpc.Handler {
 	return func(call *jsonrpc.Call) ([]byte, error) {
+		id, err := parseFilterID(call)
+		if err != nil {
+			return nil, err
+		}
 		if call.IsAbandoned() {
 			return nil, errAbandonedPoll
 		}
-		return forward(call)
+		logs, err := poll(call)
+		if block := findLastLogBlock(logs); block > 0 {
+			call.OnDelivery(func() { go confirmLogs(cursors, id.Key, block) })
+		}
+		return logs, err
+	}
+}
+
+func confirmLogs(cursors chainview.FilterCursors, key chainview.FilterKey, block uint64) {
+	for deadline := time.Now().Add(confirmationWait); time.Now().Before(deadline); time.Sleep(confirmationRetryDelay) {
+		_, err := cursors.MergeFilterCursor(context.Background(), key, chainview.FilterCursor{ConfirmedBlock: block})
+		if err == nil {
+			return
+		}
 	}
 }
 

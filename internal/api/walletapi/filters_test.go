@@ -26,15 +26,15 @@ type testCursors struct {
 	// failure makes calls fail if it is set. They then still merge if isAnswerLost is set.
 	failure      atomic.Pointer[error]
 	isAnswerLost atomic.Bool
-	// beforeMerge is called once, if it is set.
-	beforeMerge atomic.Pointer[func()]
+	// beforeMerge is called with each offer, if it is set.
+	beforeMerge atomic.Pointer[func(chainview.FilterCursor)]
 }
 
 func (c *testCursors) MergeFilterCursor(
 	_ context.Context, key chainview.FilterKey, cursor chainview.FilterCursor,
 ) (chainview.FilterCursor, error) {
-	if hook := c.beforeMerge.Swap(nil); hook != nil {
-		(*hook)()
+	if hook := c.beforeMerge.Load(); hook != nil {
+		(*hook)(cursor)
 	}
 	if failure := c.failure.Load(); failure != nil {
 		return chainview.FilterCursor{}, *failure
@@ -148,22 +148,29 @@ func TestFilterLosesNoLogToAFailure(t *testing.T) {
 	f.requirePoll(f.connect(1, "1000.002"), id, 2)
 }
 
-// A node that was paused finds the request of a client that has timed out.
-func TestAbandonedPollDoesNotAdvanceItsFilter(t *testing.T) {
-	f := startFilterTest(t)
-	id := f.install(map[string]any{})
-	f.addBlocks(1)
-	connection, err := net.Dial("tcp", f.addresses[1])
-	require.NoError(t, err)
-	defer connection.Close()
-	// On loopback, the end of the stream has arrived when CloseWrite returns.
-	f.cursors.beforeMerge.Store(new(func() { _ = connection.(*net.TCPConn).CloseWrite() }))
-	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%q]}`, methodGetFilterChanges, id)
-	_, err = fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-	require.NoError(t, err)
-	_, err = connection.Read(make([]byte, 1))
-	require.NoError(t, err)
-	f.requirePoll(f.connect(0, ""), id, 1)
+// A node that was paused finds that its client has timed out, before or after it has advanced the cursor.
+func TestAbandonedPollLosesNoLog(t *testing.T) {
+	for _, hasAdvanced := range []bool{false, true} {
+		f := startFilterTest(t)
+		id := f.install(map[string]any{})
+		f.addBlocks(1)
+		connection, err := net.Dial("tcp", f.addresses[1])
+		require.NoError(t, err)
+		defer connection.Close()
+		f.cursors.beforeMerge.Store(new(func(offer chainview.FilterCursor) {
+			if hasAdvanced == (offer.NextBlock > 0) {
+				// On loopback, the end of the stream has arrived when this returns.
+				_ = connection.(*net.TCPConn).CloseWrite()
+			}
+		}))
+		body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%q]}`, methodGetFilterChanges, id)
+		_, err = fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+		require.NoError(t, err)
+		_, err = connection.Read(make([]byte, 1))
+		require.NoError(t, err)
+		f.requirePoll(f.connect(0, ""), id, 1)
+		f.requirePoll(f.connect(1, ""), id)
+	}
 }
 
 func TestFilterThatIsFarBehindAdvancesInSteps(t *testing.T) {

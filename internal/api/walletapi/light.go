@@ -27,11 +27,15 @@ const withheldProofPollInterval = 100 * time.Millisecond
 
 // ForwardToReplicas makes server that of a light gateway. While backend is not preconfirming, no read or
 // subscription shows a preconfirmation, although the replica may reach the log.
-func ForwardToReplicas(server *jsonrpc.Server, backend chainview.Backend, replicas []jsonrpc.Replica) {
+func ForwardToReplicas(
+	server *jsonrpc.Server, backend chainview.Backend, cursors chainview.FilterCursors, replicas []jsonrpc.Replica,
+) {
 	server.ForwardMethods(replicas, lightMethods...)
 	server.WithholdPreconfirmationsWhile(func() bool { return !backend.GetFreshness().Preconfirming })
 	filter := preconfirmationFilter{backend}
-	server.WrapForwarded(methodGetFilterChanges, refuseAbandonedCalls)
+	server.WrapForwarded(methodGetFilterChanges, func(forward jsonrpc.Handler) jsonrpc.Handler {
+		return withConfirmation(cursors, forward)
+	})
 	server.WrapForwarded("zanzibar_getTransactionStatus", filter.wrapStatus)
 	server.WrapForwarded("zanzibar_getPreconfirmation", func(forward jsonrpc.Handler) jsonrpc.Handler {
 		return filter.wrapProof(forward, 0)

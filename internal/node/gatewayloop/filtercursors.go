@@ -75,9 +75,7 @@ func mergeAtQuorum(
 		if received.cursor.NextBlock > 0 {
 			holders = holders.With(received.producer)
 		}
-		if received.cursor.NextBlock > newest.NextBlock {
-			newest = received.cursor
-		}
+		newest = newest.Merge(received.cursor)
 	}
 	switch {
 	case members.HasQuorum(answered):

@@ -36,7 +36,7 @@ func (f *Loop) forwardToReplicas(server *jsonrpc.Server, backend *backend) {
 			},
 		}
 	}
-	walletapi.ForwardToReplicas(server, backend, replicas)
+	walletapi.ForwardToReplicas(server, backend, backend, replicas)
 }
 
 // divideConnections divides the connectionCount of the API between the public port and the connections from light

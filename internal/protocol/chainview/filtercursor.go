@@ -19,12 +19,25 @@ type FilterKey [16]byte
 // UninstalledFilterBlock is FilterCursor.NextBlock after eth_uninstallFilter.
 const UninstalledFilterBlock = math.MaxUint64
 
-// FilterCursor is the position of one filter. Of two cursors, the one with the greater NextBlock is the newer.
+// FilterCursor is the position of one filter.
 type FilterCursor struct {
 	// NextBlock is the first block whose logs the filter has not delivered. It is 0 if there is no cursor.
 	NextBlock uint64
 	// The newest poll had the tag RequestTag, and delivered the blocks from PreviousBlock up to NextBlock.
 	PreviousBlock, RequestTag uint64
+	// LastLogBlock is the block of that poll's last log if that needs a confirmation, or else 0. ConfirmedBlock is that
+	// of the newest log that a node has sent to a client that was still connected.
+	LastLogBlock, ConfirmedBlock uint64
+}
+
+// Merge returns the cursor with the greater NextBlock, or else c, with the greater ConfirmedBlock of both.
+func (c FilterCursor) Merge(other FilterCursor) FilterCursor {
+	confirmedBlock := max(c.ConfirmedBlock, other.ConfirmedBlock)
+	if other.NextBlock > c.NextBlock {
+		c = other
+	}
+	c.ConfirmedBlock = confirmedBlock
+	return c
 }
 
 // FilterCursors is the cursors of the whole cluster. It is safe for concurrent use.

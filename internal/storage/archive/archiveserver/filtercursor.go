@@ -54,9 +54,7 @@ func (t *FilterCursorTable) Merge(offer archiveapi.FilterCursorOffer) (chainview
 			return entry.cursor, errTooManyFilters
 		}
 	}
-	if offer.Cursor.NextBlock > entry.cursor.NextBlock {
-		entry.cursor = offer.Cursor
-	}
+	entry.cursor = entry.cursor.Merge(offer.Cursor)
 	entry.usedAt = time.Now()
 	t.entries.Add(offer.Key, entry)
 	return entry.cursor, nil

@@ -248,6 +248,7 @@ var metricsRoutes = map[string]struct {
 	`"GET /readyz"`:                             {"/readyz", access.RulePublic},
 	`"GET /readyz/preconfirming"`:               {"/readyz/preconfirming", access.RulePublic},
 	`"GET "+nodePath`:                           {"/status/node", access.RulePublic},
+	`"GET "+admissionPath`:                      {"/status/node/admission", access.RulePublic},
 	`"GET /status/cluster"`:                     {"/status/cluster", access.RulePublic},
 	`"OPTIONS /status/"`:                        {"/status/cluster", access.RulePublic},
 	`"GET "+nodePaymentPath+"{hash}"`:           {"/status/node/payments/HASH", access.RuleOperator},

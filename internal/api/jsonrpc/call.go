@@ -23,6 +23,8 @@ type Call struct {
 	exchange *exchange
 	method   *method
 	stage    Stage
+	// isProbe is set by admitDuringFlood.
+	isProbe bool
 	// index is the call's position in its batch.
 	index int32
 	// waitingBudget is the budget that Finish releases, or nil.

@@ -43,6 +43,7 @@ type clientRates struct {
 	createdAt time.Time
 	usage     usage
 	limiters  [classCount]callLimiter
+	waste     clientWaste
 	// requestCount counts the client's HTTP connections with a request in progress.
 	webSocketCount, requestCount atomic.Int64
 	// pinCount is guarded by clientTable.mu.

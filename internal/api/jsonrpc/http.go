@@ -186,6 +186,7 @@ func (s *session) answerMessage(body io.Reader, lengthHint int64) (*exchange, er
 	s.paceInput(0)
 	s.httpDone.Wait()
 	s.payForWaste()
+	s.delayWastedResponse()
 	return exchange, nil
 }
 

@@ -101,6 +101,8 @@ type Server struct {
 	polls, handshakes *lowPriorityQueue
 	// waste limits the wasted payment calls of all sessions.
 	waste *rate.Limiter
+	// floodMeter is exceeded while the wasted calls are a flood.
+	floodMeter *rate.Limiter
 	// forwarder is nil without ForwardMethods.
 	forwarder *forwarder
 
@@ -144,6 +146,7 @@ func NewServer(options Options) *Server {
 	server.tokenSlots = make(chan struct{}, cap(server.readTurns))
 	server.polls = newLowPriorityQueue(cap(server.readTurns))
 	server.waste = newWasteLimiter()
+	server.floodMeter = newFloodMeter()
 	server.handshakes = newLowPriorityQueue(cap(server.readTurns))
 	server.waitingCalls = [classCount]*Budget{
 		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),

@@ -57,6 +57,7 @@ type session struct {
 	// payments holds the calls for the next flushPayments, and group those for the next runGroup.
 	payments, group []*Call
 	pacer           readPacer
+	probation       probation
 	// hasSentPayment is set by the first payment. On a WebSocket, ethers' read precedes the payment that it belongs to.
 	hasSentPayment bool
 	hasParseSlot   bool
@@ -224,11 +225,15 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 	}
 	s.delayPolls(exchange)
 	exchange.selectGrant()
+	s.probation.isSettled, s.probation.refusal = false, nil
 	hasUnpairedPayment := hasPayment
 	for index := range exchange.calls {
 		call := &exchange.calls[index]
 		method, err := s.admitCall(call, hasUnpairedPayment)
 		hasUnpairedPayment = hasUnpairedPayment && (err != nil || !method.isBesidePayments)
+		if err == nil && method.class == classPayment {
+			err = s.admitDuringFlood(call, len(exchange.calls)-index)
+		}
 		if (err != nil || method.class == classRead) && s.pacer.countRead() {
 			s.flushPayments()
 			s.releaseParseSlot()

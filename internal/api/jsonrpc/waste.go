@@ -33,11 +33,22 @@ func (c *Call) MarkResend() { c.isResend = true }
 
 // countWaste takes the outcome of a payment call. A refusal for the node's own state counts neither way.
 func (c *Call) countWaste(err error) {
-	count := &c.exchange.session.wasteCount
+	session := c.exchange.session
+	count := &session.wasteCount
 	if c.isWasted || err != nil && convertError(err).Code == CodeInvalidInput {
 		count.Add(1)
-	} else if err == nil && !c.isResend && count.Load() > -maxCreditCount {
-		count.Add(-1)
+		session.rates.waste.countWastedCall(session.server.floodMeter)
+	} else if err == nil && !c.isResend {
+		if count.Load() > -maxCreditCount {
+			count.Add(-1)
+		}
+		session.rates.waste.countUsefulCall()
+	}
+	if c.isProbe {
+		select {
+		case session.probation.probeDone <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // measureServing returns the virtual time in which one WebSocket makes the calls of methods, repeatCount times over.
@@ -80,13 +78,9 @@ func TestOnlyMostlyWastedConnectionsAreRateLimited(t *testing.T) {
 	require.Greater(t, measureServing(t, 1, saved...), leastTime, "the credit is bounded")
 }
 
-func TestKnownIssueFloodThatReconnectsIsNotRateLimited(t *testing.T) {
-	const callCount = 3 * wasteBurstCount
-	elapsed := measureConnections(t, callCount/freeWasteCount, freeWasteCount, "invalid")
-	knownbug.ExpectFailure(t, "crash-45", func() error {
-		if elapsed == 0 {
-			return fmt.Errorf("%d invalid calls caused no pause", callCount)
-		}
-		return nil
-	})
+func TestFloodThatReconnectsIsRateLimited(t *testing.T) {
+	const callCount = 5 * wasteBurstCount
+	leastTime := wasteBurstCount * time.Second / time.Duration(wastePerCoreSecond*runtime.GOMAXPROCS(0))
+	require.Greater(t, measureConnections(t, callCount/freeWasteCount, freeWasteCount, "invalid"), leastTime)
+	require.Zero(t, measureConnections(t, callCount/freeWasteCount, freeWasteCount/2, "invalid", "useful"))
 }

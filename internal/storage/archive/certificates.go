@@ -127,6 +127,13 @@ func (s *Store) AcceptCertificates(ctx context.Context, uploaded chain.BlockCert
 	if err != nil {
 		return errors.Is(err, chainview.ErrPruned)
 	}
+	return s.queueValidCertificates(ctx, uploaded, held) && isDurable
+}
+
+// queueValidCertificates queues those of uploaded that are valid and not in held. It reports whether it has checked all
+// and found none.
+func (s *Store) queueValidCertificates(ctx context.Context, uploaded, held chain.BlockCertificates) bool {
+	isHeld := true
 	added := uploaded.Subtract(held)
 	if added.Attached != nil {
 		added.Detached = append(added.Detached, &chain.DetachedCertificate{Certificate: added.Attached})
@@ -151,8 +158,8 @@ func (s *Store) AcceptCertificates(ctx context.Context, uploaded chain.BlockCert
 		}
 		if !valid.Subtract(held).IsEmpty() {
 			s.queueCertificates(valid)
-			isDurable = false
+			isHeld = false
 		}
 	}
-	return isDurable
+	return isHeld
 }

@@ -220,8 +220,12 @@ func (c *coldHistory) compareAndUpload(ctx context.Context, number uint64, reads
 			defer c.uploadMemory.Release(weight)
 			return c.storage.PutBlock(ctx, own, objectstore.AbsentVersion)
 		}
-		if err != nil || stored.Finality.Block.Hash == hash && c.includesProofs(stored, own) {
+		if err != nil {
 			return err
+		}
+		if stored.Finality.Block.Hash == hash && c.includesProofs(stored, own) {
+			c.adoptCertificates(ctx, stored.Certificates, own)
+			return nil
 		}
 	}
 	if err := c.comparedMemory.Acquire(ctx, weight); err != nil {
@@ -288,7 +292,9 @@ func (c *coldHistory) planReplacement(
 			return nil, err
 		}
 		return own, nil
-	case c.includesProofs(stored.Proofs, own):
+	}
+	c.adoptCertificates(ctx, stored.Proofs.Certificates, own)
+	if c.includesProofs(stored.Proofs, own) {
 		return nil, nil
 	}
 	return c.planSegment(own.Blocks, &stored.Proofs)

@@ -23,3 +23,5 @@ Index files have version 2. An earlier release deletes a file of an unknown vers
 So a receiver must still treat a match as no evidence. `TestOtherHashIsExcludedFromABlockThatAnEarlierReleaseIndexed` in `internal/storage/history` is expected to fail.
 
 **No fix is possible for a block that is pruned.** Two chains that differ only in the later bits of that hash leave the same index, so any program gives both one answer. In one of them the payment is final, so that answer cannot be null. The error claims nothing.
+
+A block of such a release that is still retained at the upgrade could get its second items before it expires. That needs a rewrite of its index file in the background, and a hold on the retention. It was not built.

@@ -65,6 +65,10 @@ type Options struct {
 	// Entries and State are what the entry store held at the start.
 	Entries []*chain.Entry
 	State   State
+	// StoreFinality starts a write of a certificate beside the entry store. It does not block, and may be nil.
+	StoreFinality func(chain.FinalityCertificate)
+	// StoredFinality holds the arguments of StoreFinality in earlier processes.
+	StoredFinality []chain.FinalityCertificate
 	// IsDiskLost is set if the entry store is damaged, or is empty and not the first of a new chain.
 	IsDiskLost bool
 	// IsPartial is set if Entries are only the newest, which satisfy CanStartWith. HandleStored then supplies the rest.
@@ -162,8 +166,10 @@ func New(options Options) *Machine {
 		}
 	}
 	m.Entries = nil
+	m.tree.AddFinalityCertificates(options.StoredFinality...)
+	m.StoredFinality = nil
 	if m.state.Finality != nil {
-		m.tree.AddFinalityCertificates(*m.state.Finality)
+		m.recordFinality([]chain.FinalityCertificate{*m.state.Finality})
 	}
 	m.Keys.ObserveBlock(m.getTip().Block)
 	return m
@@ -292,11 +298,15 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 	}
 }
 
-// recordFinality keeps certificates for the readers, and the newest for the next write. It causes no write of its own,
-// which would delay acks.
+// recordFinality keeps certificates for the readers, and the newest for the next write. It causes no write of the
+// entry store, which would delay acks.
 func (m *Machine) recordFinality(certificates []chain.FinalityCertificate) {
-	m.tree.AddFinalityCertificates(certificates...)
 	for _, certificate := range certificates {
+		held, _ := m.tree.GetFinalityCertificate(certificate.Block.Number)
+		if held.Block != certificate.Block && m.StoreFinality != nil {
+			m.StoreFinality(certificate)
+		}
+		m.tree.AddFinalityCertificates(certificate)
 		if m.state.Finality == nil || certificate.Block.Number > m.state.Finality.Block.Number {
 			m.state.Finality = &certificate
 		}

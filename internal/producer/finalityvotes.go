@@ -1,7 +1,9 @@
 package producer
 
 import (
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -16,6 +18,11 @@ import (
 type finalityVotes struct {
 	// list ascends by block, and is immutable.
 	list []wire.FinalityVote
+	// older holds the votes before list, after a long solo chain.
+	older olderVotes
+	// signed holds the votes of the seals from block droppedBelow on. That of a seal in older.unsigned is zero.
+	signed       map[*chain.Entry]wire.FinalityVote
+	droppedBelow uint64
 	// seal is the last argument of signAcceptedSeals.
 	seal *chain.Entry
 	// peerFinalHeights holds the final height in each peer's last status. The peer asks for the signatures up to it by itself.
@@ -24,6 +31,8 @@ type finalityVotes struct {
 
 // stepFinality signs the newly accepted seals, and certifies the newly final ones.
 func (m *Machine) stepFinality() {
+	m.dropFinalVotes()
+	m.signSoloSeals()
 	if tip := m.tree.Get(m.rotation.State().Accepted.Hash); tip != nil {
 		if seal := m.tree.GetLastSeal(tip); seal != nil && seal != m.finalityVotes.seal {
 			m.signAcceptedSeals(seal)
@@ -41,17 +50,46 @@ func (m *Machine) sendStatuses(now monotime.Time) {
 func (m *Machine) signAcceptedSeals(newest *chain.Entry) {
 	v := &m.finalityVotes
 	var list []wire.FinalityVote
-	for seal := newest; seal != nil && seal.Block >= max(1, m.tree.Final().Block) && len(list) < wire.MaxFinalityVoteCount; {
-		block := chain.SummarizeBlock(seal)
-		if index := slices.IndexFunc(v.list, func(vote wire.FinalityVote) bool { return vote.Block == block }); index >= 0 {
-			list = append(list, v.list[index])
-		} else {
-			list = append(list, wire.FinalityVote{Block: block, Signature: m.environment.SignFinality(block)})
-		}
-		seal = m.getPreviousSeal(seal)
+	seal := newest
+	for ; m.isVotable(seal) && len(list) < wire.MaxFinalityVoteCount; seal = m.getPreviousSeal(seal) {
+		list = append(list, m.getVote(seal))
 	}
 	slices.Reverse(list)
+	m.listOlderVotes(seal)
 	v.list, v.seal = list, newest
+}
+
+// isVotable reports whether seal, which may be nil, is the final one or a later one.
+func (m *Machine) isVotable(seal *chain.Entry) bool {
+	return seal != nil && seal.Block >= max(1, m.tree.Final().Block)
+}
+
+// getVote signs seal only once.
+func (m *Machine) getVote(seal *chain.Entry) wire.FinalityVote {
+	v := &m.finalityVotes
+	vote := v.signed[seal]
+	if vote.Signature == (chain.Signature{}) {
+		vote.Block = chain.SummarizeBlock(seal)
+		vote.Signature = m.environment.SignFinality(vote.Block)
+		v.recordVote(seal, vote)
+	}
+	return vote
+}
+
+func (v *finalityVotes) recordVote(seal *chain.Entry, vote wire.FinalityVote) {
+	if v.signed == nil {
+		v.signed = map[*chain.Entry]wire.FinalityVote{}
+	}
+	v.signed[seal] = vote
+}
+
+// dropFinalVotes forgets the signatures of the blocks before the final one.
+func (m *Machine) dropFinalVotes() {
+	v, finalHeight := &m.finalityVotes, m.tree.Final().Block
+	if finalHeight != v.droppedBelow {
+		v.droppedBelow = finalHeight
+		maps.DeleteFunc(v.signed, func(seal *chain.Entry, _ wire.FinalityVote) bool { return seal.Block < finalHeight })
+	}
 }
 
 // getPreviousSeal returns the seal of the block before that of seal, or nil if the tree lacks it.
@@ -67,14 +105,18 @@ func (m *Machine) getPreviousSeal(seal *chain.Entry) *chain.Entry {
 type statusSender Machine
 
 func (s *statusSender) Send(to wire.Address, message wire.Message) {
-	votes := s.finalityVotes.list
-	for len(votes) > 0 && votes[0].Block.Number <= s.finalityVotes.peerFinalHeights[to.Node.Index] {
-		votes = votes[1:]
+	status, v := message.(*wire.PeerStatus), &s.finalityVotes
+	status.FinalityVotes = selectVotesAfter(v.list, v.peerFinalHeights[to.Node.Index])
+	if older := (*Machine)(s).takeOlderVotes(uint8(to.Node.Index), status); len(older) > 0 {
+		status.FinalityVotes = slices.Concat(older, status.FinalityVotes)
 	}
-	status := message.(*wire.PeerStatus)
-	status.FinalityVotes = votes
 	status.MaxProtocolVersion = chain.MaxProtocolVersion
 	s.environment.Send(to, message)
+}
+
+// selectVotesAfter returns the end of votes, which ascend, above height.
+func selectVotesAfter(votes []wire.FinalityVote, height uint64) []wire.FinalityVote {
+	return votes[sort.Search(len(votes), func(index int) bool { return votes[index].Block.Number > height }):]
 }
 
 // handleStatus passes on the finality votes of status first, because it may make their blocks final.

@@ -71,13 +71,35 @@ and `TestProofThatOnlyAGatewayHoldsReachesEveryNode` in `test/readers`, with all
 
 **Cost.** A block waits for the sync of its certificate, which was made anyway.
 
+## No finality proof for the start of a long solo chain
+
+**Cause.** A status had the votes of the newest 256 seals only. The sweep asked for the others at least 5 s later.
+
+**Fix.** A producer signs solo seals as it gets them, 128 in a step. Once it accepts the chain, one status for each peer also carries up to 7,168 older votes, and is repeated each block interval (`producer/oldervotes.go`). Blocks with payments come first. So these votes too arrive no later than the ack.
+Sending them during the outage was dropped before any code: a partition would lose them, and nothing acknowledges a vote.
+
+**Test.** `TestProducerHoldsAPeerSignatureOfEachBlockOfALongSoloChain` in the simulator. On real processes, the peer was killed as 280 solo blocks became final: the first three payments had no proof before, and all had one after.
+
+**Cost.** About 110 bytes per solo block in one status, at most 800 kB. A follower signs solo seals that may be abandoned.
+
+## No finality proof from brokers that have restarted
+
+**Cause.** A broker stored only the newest certificate. A fetch also lacked the certificate of a seal that its requester had got before it was final.
+
+**Fix.** A broker writes each certificate to a slot of `finality.slots`, in the background, so no ack waits for it. A fetch result also has the certificate of the block before its first entry.
+
+**Tests.** `TestLastProducerProvesTheBlocksOfRestartedBrokers` in `test/readers`, and those of `internal/storage/finalityfile`. A first version of the test restarted the brokers after the last quorum. The survivor then learns no final height, and calls none of those blocks final.
+
+**Cost.** One small write and sync per block on each broker, and 2 MiB of disk.
+
 ## What remains
 
-The call gives -32005 until a second producer returns, for a block whose certificate no running node holds. Nothing is lost, and no answer is wrong.
+The call gives -32005 until a second producer returns, for a block whose certificate has not reached the survivor. Nothing is lost, and no answer is wrong.
 
-- The block is not among the newest 256 of a solo chain, and the sweep has not reached it.
-- The survivor has the block from brokers that have restarted, and that kept only the newest certificate.
+- The block is more than 4,096 back in what the survivor reads from the log, or beyond the votes above in a solo chain.
+- The survivor was cut off from its peers while a solo chain of over 256 blocks became final, and has that chain from the log.
+- The one status with the older votes was lost, and the peer stopped before its repeat.
 
-No local change helps there, because the second signature never reached the survivor. Two designs would, and neither was built: a proof through the certificate of a later block and the headers between, which every verifier would have to learn; or not reporting such a block as final, which would also hold back the certified blocks after it.
+Not reporting such a block as final would hold back the certified blocks after it, and deny what clients have already been told. A proof through the certificate of a later block and the headers between would close all cases, but every verifier would have to learn it, and those of df36867a would call it invalid. It was not built.
 
 `TestLastProducerProvesABlockWhoseCertificateNoNodeHolds` is expected to fail.

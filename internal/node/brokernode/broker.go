@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/storage/finalityfile"
 )
 
 type brokerEnvironment struct {
@@ -81,6 +82,12 @@ func Start(p *shell.Process) error {
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
+	storedFinality, err := finalityfile.Read(directory.FinalityPath())
+	if err != nil {
+		p.Logger.Warn("the stored finality certificates are unreadable", "error", err)
+	}
+	finality := finalityfile.NewWriter(directory.FinalityPath(), p.Logger)
+	p.RunTask(func() { finality.Run(p.Context) })
 	isInitialized := directory.IsInitialized()
 	outbox, disk := mesh.NewOutbox(), eventloop.NewDiskWriter(store)
 	machine = broker.New(broker.Options{
@@ -95,6 +102,8 @@ func Start(p *shell.Process) error {
 		PageBytes:           diskio.PageBytes,
 		Entries:             contents.Entries,
 		State:               state,
+		StoreFinality:       finality.Put,
+		StoredFinality:      storedFinality,
 		IsPartial:           contents.IsPartial,
 		IsDiskLost:          contents.IsDamaged || isEmpty(contents) && !isInitialized,
 		AreKeysConfirmed:    p.Keys.IsConfirmed,

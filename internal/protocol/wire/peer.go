@@ -8,8 +8,12 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
-// MaxFinalityVoteCount bounds PeerStatus.FinalityVotes, and so the signatures of one step when a long solo chain is accepted.
-const MaxFinalityVoteCount = 256
+const (
+	// MaxFinalityVoteCount bounds the newest of PeerStatus.FinalityVotes, which every status repeats.
+	MaxFinalityVoteCount = 256
+	// MaxOlderFinalityVoteCount bounds the votes before those, which one status in a block interval adds.
+	MaxOlderFinalityVoteCount = 7168
+)
 
 // FinalityVote is the sender's finality signature of a block that may not be final yet.
 type FinalityVote struct {

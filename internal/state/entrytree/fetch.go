@@ -68,6 +68,13 @@ func (t *Tree) answerFetch(request *wire.Fetch, byteLimit int) *wire.FetchResult
 			byteCount += len(certificate.Signatures) * finalitySignatureBytes
 		}
 	}
+	// The requester may have got the previous seal before it was final, and missed the heartbeats since.
+	if len(result.Entries) > 0 {
+		certificate, isHeld := t.GetFinalityCertificate(result.Entries[0].Block - 1)
+		if isHeld {
+			result.FinalityCertificates = append(result.FinalityCertificates, certificate)
+		}
+	}
 	return result
 }
 

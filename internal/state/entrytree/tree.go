@@ -50,7 +50,7 @@ type Tree struct {
 	// orphanParents lists the connected entries whose children are still in orphans.
 	orphanParents []common.Hash
 	quarantine    quarantine
-	// finality is indexed by the block number modulo finalitySlotCount.
+	// finality is indexed by the block number modulo FinalitySlotCount.
 	finality map[uint64]chain.FinalityCertificate
 }
 

@@ -224,8 +224,7 @@ func TestLastProducerProvesABlockThatNoPeerSupplied(t *testing.T) {
 	survivor.waitForFinalityCertificates(1)
 }
 
-// A block that is not among the newest 256 of a solo chain has no votes, and so no certificate in the log. Nor has one
-// whose certificate was only in the memory of nodes that have all restarted.
+// The log has the certificates of its newest 4,096 blocks only, and of the newest 256 of a solo chain.
 func TestLastProducerProvesABlockWhoseCertificateNoNodeHolds(t *testing.T) {
 	t.Parallel()
 	built := archivetest.NewChain(t, 1)

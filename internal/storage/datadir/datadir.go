@@ -157,6 +157,9 @@ func (d *Directory) RestoringPath() string { return filepath.Join(d.path, restor
 // ConfigChangesPath returns the file that holds a copy of the final configuration changes.
 func (d *Directory) ConfigChangesPath() string { return filepath.Join(d.path, "config-changes.json") }
 
+// FinalityPath returns the file that holds a broker's finality certificates.
+func (d *Directory) FinalityPath() string { return filepath.Join(d.path, "finality.slots") }
+
 // StatePath returns the directory of a gateway's copy of the final state.
 func (d *Directory) StatePath() string { return filepath.Join(d.path, stateName) }
 

@@ -112,3 +112,27 @@ func TestDisksHoldTheNewestFinalityCertificate(t *testing.T) {
 		n.crash()
 	}
 }
+
+// The peer may stop again just as the chain becomes final.
+func TestProducerHoldsAPeerSignatureOfEachBlockOfALongSoloChain(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.paymentPeriod, parameters.allowsVoids = 2*time.Second, true
+	})
+	leader, second, third := s.listByRole()
+	startSecond, startThird := second.stop(), third.stop()
+	s.advance((wire.MaxFinalityVoteCount + 20) * time.Second)
+	first := s.history.getFinalHeight() + 1
+	startSecond()
+	for _, n := range []*node{leader, second} {
+		for deadline := s.now + 20*time.Second; n.follower.getFinalHeight() < first; s.runFor(100 * time.Microsecond) {
+			require.Less(t, s.now, deadline, "%s shows no solo block as final", n)
+		}
+		for number := first; number <= n.follower.getFinalHeight(); number++ {
+			require.True(t, n.sealer.votedBlocks[s.summarizeFinalBlock(number)], "%s: block %d", n, number)
+		}
+	}
+	require.Greater(t, s.history.getFinalHeight(), first+wire.MaxFinalityVoteCount)
+	startThird()
+	s.end()
+}

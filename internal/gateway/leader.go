@@ -122,7 +122,7 @@ func (u *upstream) isHandoverPending(now monotime.Time) bool {
 }
 
 // findNextHop returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
-// It prefers one with a link to the leader, because only that one relays probes.
+// It prefers one with a link to the leader, which saves a hop.
 func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {
 	if u.isReachable(now, leader) {
 		return leader

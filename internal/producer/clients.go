@@ -59,6 +59,8 @@ type clients struct {
 	probes      []heldProbe
 	routeProbes []heldRouteProbe
 	light       wire.LightGateways
+	// returnRoutes holds the clients whose probes a peer has passed to this follower.
+	returnRoutes map[wire.NodeID]returnRoute
 	// deferredRouteProbes wait at an unfit producer, for unfitRouteDelay.
 	deferredRouteProbes []heldRouteProbe
 }
@@ -134,9 +136,11 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		if !probe.IsLight {
 			m.fetchFromGateway(now, from, probe.Tip)
 		}
-		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {
-			m.environment.Send(getPeerAddress(leader), &wire.Probe{Nonce: probe.Nonce, Barrier: probe.Barrier, Origin: from.Node})
+		if probe.Relay {
+			m.relayClientProbe(now, from.Node, probe)
 		}
+	} else if probe.Relay && m.relayPeerProbe(now, from, probe) {
+		return
 	}
 	if len(m.clients.probes) < maxHeldProbeCount {
 		held := heldProbe{Probe: probe, from: from, arrivedAt: now}

@@ -223,11 +223,11 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleProposal(&message.Change)
 	case *wire.ProducerReport:
 		if isFromPeer {
-			m.environment.Send(wire.Address{Node: message.Origin, Lane: wire.LaneClient}, message)
+			m.relayAnswer(now, from, message.Origin, message)
 		}
 	case *wire.Refusals:
 		if isFromPeer {
-			m.environment.Send(wire.Address{Node: message.Origin, Lane: wire.LaneClient}, message)
+			m.relayAnswer(now, from, message.Origin, message)
 		}
 	}
 }

@@ -78,3 +78,20 @@ func TestLeaderDoesNotHandOverToAProducerThatReachesNoQuorum(t *testing.T) {
 	s.requireSteadyFinality()
 	s.requireNoViolation()
 }
+
+// The gateway reaches only a follower that has no link to the leader.
+func TestGatewayTwoHopsFromTheLeaderPreconfirms(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength = 1000 })
+	leader, _, distant := s.listByRole()
+	gateway := s.drawNode(s.gateways)
+	healProducers := s.cut(leader.toSet(), distant.toSet(), false)
+	healGateway := s.cut(gateway.toSet(), s.producers&^distant.toSet(), false)
+	s.advance(time.Second)
+	since := s.now
+	s.advance(4 * time.Second)
+	s.requireP99(gateway.toSet(), since, since+3*time.Second, 100*millisecond)
+	healProducers()
+	healGateway()
+	s.end()
+}

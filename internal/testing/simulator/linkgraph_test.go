@@ -70,6 +70,17 @@ func TestQuorumFormsBesideASoloLeaderThatReachesNone(t *testing.T) {
 	s.requireNoViolation()
 }
 
+// The links form a cycle of four, and two candidates that share both voters propose at the same time.
+func TestCandidatesWithoutALinkDoNotOutbidEachOtherForEver(t *testing.T) {
+	t.Parallel()
+	const linkMask = 432
+	s := newLinkGraphScenario(t, linkMask, []uint64{2, 1, 1, 0, 0})
+	graph := s.decodeLinkGraph(linkMask)
+	s.applyLinkGraph(&graph)
+	s.requireSteadyFinality()
+	s.requireNoViolation()
+}
+
 func TestLeaderDoesNotHandOverToAProducerThatReachesNoQuorum(t *testing.T) {
 	t.Parallel()
 	s := newLinkGraphScenario(t, 1, []uint64{2, 1, 0, 0, 0})

@@ -54,6 +54,8 @@ type Election struct {
 	role Role
 	// proposal is of an epoch of this producer that is not below the acceptor's promise.
 	proposal Proposal
+	// retryAt is the earliest time of the next proposal.
+	retryAt monotime.Time
 	// leaderSeenAt is the last time at which another producer led or was about to. lastLeader is that producer.
 	leaderSeenAt monotime.Time
 	lastLeader   uint8
@@ -155,9 +157,29 @@ func (e *Election) getNextEpoch(producer uint8, knownEpoch uint64) uint64 {
 // Propose asks for promises, for a new epoch if the current proposal can no longer get them.
 // knownEpoch is the greatest epoch of an entry that the producer holds or knows to be committed.
 func (e *Election) Propose(now monotime.Time, knownEpoch uint64) {
-	if (e.proposal.Epoch == 0 || e.isProposalObsolete(now)) && e.passesPreVote(now) {
+	if e.isOutbidByUnreachableRival(now) {
+		// A greater proposal at once would outbid that rival in turn, and split the voters again, without end.
+		e.proposal = Proposal{}
+		e.retryAt = now + e.timeouts.TakeoverTimeout + e.timeouts.PromiseTimeout + 2*e.getQuorumRoundTrip(now)
+	}
+	if now >= e.retryAt && (e.proposal.Epoch == 0 || e.isProposalObsolete(now)) && e.passesPreVote(now) {
 		e.proposal = Proposal{Epoch: e.getNextEpoch(e.self, knownEpoch), At: now}
 	}
+}
+
+// isOutbidByUnreachableRival reports whether a voter has promised a greater epoch than the proposal to a candidate that
+// this producer has no link to. Of three members, that promise would have completed the rival's quorum.
+func (e *Election) isOutbidByUnreachableRival(now monotime.Time) bool {
+	if e.proposal.Epoch == 0 || !e.members.ToleratesSeveralFailures() {
+		return false
+	}
+	return e.peers.HasAny(func(p *tracker.Peer) bool {
+		if !e.peers.IsResponsiveVoter(now, p) || p.Status.Promised <= e.proposal.Epoch {
+			return false
+		}
+		rival := e.peers.Get(e.members.GetEpochOwner(p.Status.Promised))
+		return rival != nil && !e.peers.IsConnected(now, rival)
+	})
 }
 
 // passesPreVote reports whether a quorum in reach knows no leader. Otherwise the proposal would collect the promises of

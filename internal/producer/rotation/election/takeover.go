@@ -65,3 +65,10 @@ func (e *Election) countPrecedingRivals(now monotime.Time, turnOwner uint8, ownR
 	}
 	return count
 }
+
+// getQuorumRoundTrip returns the round trip to the nearest voters that complete a quorum.
+func (e *Election) getQuorumRoundTrip(now monotime.Time) time.Duration {
+	getRoundTrip := func(p *tracker.Peer) time.Duration { return p.Link.GetNetRoundTrip() }
+	roundTrip, _ := e.peers.GetQuorumValue(now, e.members.QuorumSize()-1, getRoundTrip)
+	return roundTrip
+}

@@ -170,8 +170,22 @@ sync_topology() {
 	./zanzibar init sync --dir cluster
 }
 
+# update_reserve NAME keeps the file reserve in a producer's bundle: 512 MiB, or a quarter of a smaller disk. A retention
+# deletes a block only after it has written that block's index, so on a full disk this deletes the reserve for it.
+update_reserve() {
+	local has_retention=false
+	[[ $1 == producer-* ]] || return 0
+	! grep -qsE '^[^#]*retention_blocks[^#]*[1-9]' "cluster/nodes/$1/node.toml" || has_retention=true
+	run_on_node "$1" "sudo -u zanzibar sh -c 'cd /var/lib/zanzibar/$1 && set -- \$(df -m --output=size,avail . | tail -1) &&
+		size=\$((\$1 < 2048 ? \$1 / 4 : 512)) &&
+		if [ \$2 -le \$((size / 4)) ] && $has_retention; then rm -f reserve
+		elif [ \$2 -gt \$((2 * size)) ] && [ ! -s reserve ]; then fallocate -l \${size}M reserve; fi'" </dev/null ||
+		echo "$1 has no reserve, so a retention may not free its disk once that is full" >&2
+}
+
 # install_configuration NAME replaces node.toml and, before it, the token keys that it names.
 install_configuration() {
+	update_reserve "$1"
 	{ [[ ! -e cluster/nodes/$1/token-keys.pem ]] || install_file "$1" token-keys.pem; } && install_file "$1" node.toml
 }
 
@@ -196,7 +210,7 @@ install_node() {
 			sudo chown -R zanzibar: /var/lib/zanzibar/$1
 			sudo install -m 644 /var/lib/zanzibar/$1/zanzibar-$1.service /etc/systemd/system/
 			sudo systemctl daemon-reload" &&
-		rm -rf "cluster/nodes/$1/data"
+		rm -rf "cluster/nodes/$1/data" && update_reserve "$1"
 }
 
 # start_node NAME also enables the unit.
@@ -210,10 +224,17 @@ list_replicas() {
 	done
 }
 
+# is_blocked_by_disk NAME succeeds for a producer that reports that it cannot vote until it can write again.
+is_blocked_by_disk() {
+	[[ $1 == producer-* ]] &&
+		[[ $(curl -s --max-time 2 "$(get_metrics_url "$1")/status/node") =~ \"impairment\":\"(its\ disk\ is\ full|it\ takes\ no\ entries) ]]
+}
+
 # check_other_nodes NAME fails if the cluster needs NAME: if without it no majority of the producers or of the brokers
 # is ready, or no gateway with a ledger.
 check_other_nodes() {
 	local other role=${1%-*} members=() others=() required_count=1 ready_count=0
+	! is_blocked_by_disk "$1" || return 0
 	case $role in
 	producer | broker)
 		for other in $(list_nodes "$role"); do members+=("$other"); done
@@ -247,7 +268,7 @@ restart_staged_node() {
 # unless the program accepts every node.toml and can join the cluster. It stops at the first failure, and before a node
 # that check_other_nodes says the cluster needs.
 restart_nodes() {
-	local name is_program_new=
+	local name is_program_new='' blocked=() others=()
 	sync_topology || return
 	for name in "$@"; do
 		{ check_configuration "$name" && stage_program "$name"; } || { echo "no node was changed" >&2; return 1; }
@@ -256,8 +277,12 @@ restart_nodes() {
 		./zanzibar check-upgrade --dir cluster || { echo "./zanzibar is not the installed program; no node was changed" >&2; return 1; }
 	fi
 	for name in $(printf '%s\n' "$@" | awk '!seen[$0]++'); do
-		restart_staged_node "$name" && wait_until_ready "$name" || return
+		if is_blocked_by_disk "$name"; then blocked+=("$name"); else others+=("$name"); fi
 	done
+	# Producers with full disks go first and together, because none is ready before a quorum has space.
+	for name in "${blocked[@]}"; do restart_staged_node "$name" || return; done
+	for name in "${blocked[@]}"; do wait_until_ready "$name" || return; done
+	for name in "${others[@]}"; do restart_staged_node "$name" && wait_until_ready "$name" || return; done
 }
 
 # is_machine_off NAME succeeds if neither SSH nor the node's metrics port answers.

@@ -97,3 +97,47 @@ func TestNoStatusIsHealthyWhileFullDisksRefuseEveryPayment(t *testing.T) {
 	}
 	waitForStatus("all nodes are healthy", "^ok")
 }
+
+func TestProducersThatFullDisksKeepFromVotingAreRestartedTogether(t *testing.T) {
+	// No producer is ready before two have restarted.
+	const stubs = `
+curl() { [[ ${*: -1} == http://[bc]:7601/status/node ]] && echo "{\"impairment\":\"$IMPAIRMENT\"}"; }
+wait_until_ready() { (($(wc -l <restarted) >= 2)); }
+restart_nodes $(list_nodes producer)`
+	for impairment, expected := range map[string]string{
+		"its disk is full or does not respond":                              "producer-1 producer-2 producer-0",
+		"it takes no entries until its archive has stored the final blocks": "producer-1 producer-2 producer-0",
+		"it reaches no majority of the producers":                           "",
+	} {
+		restarted, err := runRestartScript(t, 1, "IMPAIRMENT='"+impairment+"'"+stubs)
+		require.Equal(t, expected, restarted, impairment)
+		require.Equal(t, expected == "", err != nil, impairment)
+	}
+}
+
+func TestReserveIsReleasedOnlyForARetentionOnAFullDisk(t *testing.T) {
+	if !devnettest.IsInNamespaces() {
+		devnettest.RerunInNamespaces(t, syscall.CLONE_NEWNS)
+		return
+	}
+	directory := t.TempDir()
+	bundle := filepath.Join(directory, "machine", "producer-0")
+	mountSmallDisk(t, bundle, "32m")
+	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 host\n", "machine/producer-0/node.toml": "\n"})
+	install := func(configuration string) (hasReserve bool) {
+		writeFiles(t, directory, map[string]string{"cluster/nodes/producer-0/node.toml": configuration})
+		output, err := runDeployScript(t, directory, `
+ssh() { (cd machine && eval "${2//\/var\/lib\/zanzibar/.}"); }
+sudo() { shift 2; "$@"; }
+install_configuration producer-0`)
+		require.NoError(t, err, output)
+		reserve, err := os.Stat(filepath.Join(bundle, "reserve"))
+		return err == nil && reserve.Size() == 8<<20
+	}
+	require.True(t, install("retention_blocks = 10\n"))
+	fillDisk(t, filepath.Join(bundle, "filler"))
+	require.True(t, install("# retention_blocks = 10\nretention_blocks = 0 # 10\n"))
+	require.False(t, install("retention_blocks = 10\n"))
+	require.NoError(t, os.Remove(filepath.Join(bundle, "filler")))
+	require.True(t, install("retention_blocks = 10\n"))
+}

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runDeployScript runs script in directory, after deploy/functions.sh.
+// runDeployScript runs script in directory, after deploy/functions.sh. No host answers unless script defines curl.
 func runDeployScript(t *testing.T, directory, script string) (string, error) {
 	functions, err := os.ReadFile("../../deploy/functions.sh")
 	require.NoError(t, err)
-	command := exec.CommandContext(t.Context(), "bash", "-c", string(functions)+script)
+	command := exec.CommandContext(t.Context(), "bash", "-c", string(functions)+"curl() { false; }\n"+script)
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	return string(output), err

@@ -37,6 +37,7 @@ const previousExecutableVariable = "ZANZIBAR_TEST_PREVIOUS_EXECUTABLE"
 // node, and is the directory machines/NAME. The test's server at SERVICE_URL stands in for systemd and the metrics ports.
 const machineStubs = `
 export no_proxy=127.0.0.1
+update_reserve() { :; }
 ssh() { (cd "machines/$1" && command=${2//\/usr\/local\/bin/.} && eval "${command//\/var\/lib\/zanzibar/../../cluster/nodes}"); }
 sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
 systemctl() { command curl -fsS -X POST "$SERVICE_URL/$1/${2#zanzibar-}"; }

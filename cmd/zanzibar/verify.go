@@ -296,12 +296,16 @@ func (f *verifyFlags) auditChain(command *cobra.Command, genesis *chain.Genesis)
 }
 
 func (f *verifyFlags) runAudit(command *cobra.Command, auditor *audit.Auditor, fetch audit.Source) error {
+	return auditor.Run(command.Context(), fetch, f.lastBlock, f.newProgressPrinter(command))
+}
+
+func (f *verifyFlags) newProgressPrinter(command *cobra.Command) func(audit.Report) {
 	everyTwoSeconds := rate.Sometimes{Interval: 2 * time.Second}
-	return auditor.Run(command.Context(), fetch, f.lastBlock, func(report audit.Report) {
+	return func(report audit.Report) {
 		everyTwoSeconds.Do(func() {
 			fmt.Fprintf(command.ErrOrStderr(), "checked block %d of %d\n", report.Height, f.lastBlock)
 		})
-	})
+	}
 }
 
 func printAuditReport(output io.Writer, report audit.Report, genesis *chain.Genesis) {

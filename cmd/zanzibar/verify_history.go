@@ -38,8 +38,13 @@ func (f *verifyFlags) auditHistory(command *cobra.Command, genesis *chain.Genesi
 	if f.lastBlock == 0 {
 		return errors.New("the object storage has no block 1 of this chain")
 	}
+	// The producers delete the snapshots during a long audit, so they are read first.
+	snapshots, err := storage.ReadSnapshotSummaries(ctx, f.lastBlock)
+	if err != nil {
+		return err
+	}
 	var finality chain.FinalityCertificate
-	err = f.runAudit(command, auditor, func(ctx context.Context, number uint64) ([]byte, error) {
+	fetch := func(ctx context.Context, number uint64) ([]byte, error) {
 		block, err := storage.ReadBlock(ctx, number, nil)
 		if err != nil {
 			return nil, err
@@ -48,8 +53,16 @@ func (f *verifyFlags) auditHistory(command *cobra.Command, genesis *chain.Genesi
 			finality = block.Proofs.Finality
 		}
 		return block.GetEncodedBlock(), nil
-	})
-	if err != nil {
+	}
+	for _, snapshot := range snapshots {
+		if err := auditor.Run(ctx, fetch, snapshot.Seal.Block, f.newProgressPrinter(command)); err != nil {
+			return err
+		}
+		if err := auditor.CheckSnapshot(snapshot.Seal, snapshot.Schedule); err != nil {
+			return err
+		}
+	}
+	if err := f.runAudit(command, auditor, fetch); err != nil {
 		return err
 	}
 	if !auditor.VerifyFinality(finality) {

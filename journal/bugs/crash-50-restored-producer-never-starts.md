@@ -13,3 +13,4 @@ Accepting every "unknown", as the manual's wording allowed, was rejected. The pr
 **Test.** `TestRestoredChainIsConfirmedByPeersWithoutItsIndex`.
 
 **What remains.** A restore of all producers by v0.1.0 or d2651fa began no generation. A backup of the chain that it replaced is accepted if no peer has a verified index of its block.
+Those releases recorded nothing of the restore, and the peers have neither the block nor a trusted hash of it, so no answer of theirs tells the two chains apart. Refusing would bring back this bug for every such chain. `TestKnownIssueBackupOfAChainThatAnEarlyReleaseReplacedIsConfirmed` shows it.

@@ -24,8 +24,11 @@ const (
 	DomainKeyAttestation
 )
 
-// DomainStoredIndex is that of the digests of an index file in the object storage. No message or proof has it.
-const DomainStoredIndex Domain = 64
+// The domains of the digests of files in the object storage. No message or proof has them.
+const (
+	DomainStoredIndex Domain = 64 + iota
+	DomainStoredSnapshot
+)
 
 // Signer signs the statements of one node.
 type Signer interface {

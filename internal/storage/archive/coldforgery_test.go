@@ -140,7 +140,7 @@ func TestIndexThatAnEarlierReleaseWroteFromThisDiskIsSignedAndNotRebuilt(t *test
 		require.True(t, producer.cold.getIndexedCoverage().Covers(1, 20))
 		require.NoError(t, producer.cold.signEarlierFiles(t.Context()))
 		require.Empty(t, producer.cold.unsigned.get())
-		require.Len(t, bucket.findPaths(t, "digests/*/*"), len(bucket.findPaths(t, "index/*/*")))
+		require.Len(t, bucket.findPaths(t, "digests/producer-*/*"), len(bucket.findPaths(t, "index/*/*")))
 		producer.stop()
 	}
 }

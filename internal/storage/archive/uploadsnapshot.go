@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -44,12 +45,21 @@ func (c *coldHistory) uploadSnapshot(ctx context.Context) error {
 		err = c.storage.PutSnapshot(ctx, c.options.GenesisAccountsFile, limitWriter)
 	}
 	if seal, sealErr := c.state.ReadSnapshotSeal(); sealErr == nil && c.isSnapshotDue(seal, stored) {
-		err = errors.Join(err, c.storage.PutSnapshot(ctx, c.state.GetSnapshotPath(seal.Block), limitWriter))
+		err = errors.Join(err, c.putSignedSnapshot(ctx, seal))
 	}
 	if err != nil {
 		return err
 	}
 	return ctxtime.Sleep(ctx, cmp.Or(c.options.snapshotCheckPeriod, snapshotCheckPeriod))
+}
+
+func (c *coldHistory) putSignedSnapshot(ctx context.Context, seal *chain.Entry) error {
+	path := c.state.GetSnapshotPath(seal.Block)
+	limitWriter := func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) }
+	if err := c.storage.SignSnapshot(ctx, path, c.options.ProducerIndex, c.options.Signer, limitWriter); err != nil {
+		return err
+	}
+	return c.storage.PutSnapshot(ctx, path, limitWriter)
 }
 
 func (c *coldHistory) isSnapshotDue(seal *chain.Entry, stored []coldstore.SnapshotID) bool {
@@ -67,8 +77,7 @@ func (c *coldHistory) isSnapshotDue(seal *chain.Entry, stored []coldstore.Snapsh
 	return due.Compare(coldstore.SnapshotID{Generation: chain.GetGeneration(seal.Epoch), Height: seal.Block}) <= 0
 }
 
-// scrubSnapshots reads the opening balances and the newest snapshot, and replaces one that is corrupt. It deletes
-// nothing.
+// scrubSnapshots reads the opening balances and the newest snapshot, and replaces one that is corrupt or unsigned.
 func (c *coldHistory) scrubSnapshots(ctx context.Context) (failures error) {
 	stored, err := c.listSnapshots(ctx)
 	if err != nil {
@@ -79,15 +88,24 @@ func (c *coldHistory) scrubSnapshots(ctx context.Context) (failures error) {
 		if index > 0 && id.Height > 0 {
 			continue
 		}
+		hash := sha256.New()
 		err := c.storage.ReadSnapshot(ctx, id, func(object io.Reader) error {
-			err := ledger.VerifySnapshot(diskio.LimitReader(ctx, object, limiter), c.options.Genesis)
+			err := ledger.VerifySnapshot(io.TeeReader(diskio.LimitReader(ctx, object, limiter), hash), c.options.Genesis)
 			if ctx.Err() != nil {
 				return nil
 			}
 			return err
 		})
+		isSigned := true
+		if err == nil && id.Height > 0 {
+			isSigned, err = c.storage.IsSnapshotSigned(ctx, id, hash.Sum(nil), c.verifier)
+		}
 		if errors.Is(err, coldstore.ErrCorrupt) {
 			c.options.Logger.Error("uploading a snapshot again", "error", err)
+			err = c.replaceSnapshot(ctx, id)
+		} else if err == nil && !isSigned {
+			// An earlier release has uploaded it, or it is forged.
+			c.options.Logger.Warn("uploading a snapshot, because the newest is not signed", "block", id.Height)
 			err = c.replaceSnapshot(ctx, id)
 		}
 		if !errors.Is(err, coldstore.ErrAbsent) {
@@ -99,16 +117,20 @@ func (c *coldHistory) scrubSnapshots(ctx context.Context) (failures error) {
 
 // replaceSnapshot uploads the local snapshot that takes the part of corrupt.
 func (c *coldHistory) replaceSnapshot(ctx context.Context, corrupt coldstore.SnapshotID) error {
-	path := c.options.GenesisAccountsFile
-	if corrupt.Height > 0 {
-		seal, err := c.state.ReadSnapshotSeal()
-		if err != nil {
-			return err
-		}
-		if c.listPendingBlocks().Covers(seal.Block, seal.Block) {
-			return fmt.Errorf("block %d of the newest snapshot is not uploaded yet", seal.Block)
-		}
-		path = c.state.GetSnapshotPath(seal.Block)
+	if corrupt.Height == 0 {
+		limitWriter := func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) }
+		return c.storage.PutSnapshot(ctx, c.options.GenesisAccountsFile, limitWriter)
 	}
-	return c.storage.PutSnapshot(ctx, path, func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) })
+	seal, err := c.state.ReadSnapshotSeal()
+	if err != nil {
+		return err
+	}
+	// Otherwise each pass would upload an older snapshot, which replaces nothing.
+	if corrupt.Compare(coldstore.SnapshotID{Generation: chain.GetGeneration(seal.Epoch), Height: seal.Block}) > 0 {
+		return fmt.Errorf("the newest local snapshot is of block %d, expected at least %d", seal.Block, corrupt.Height)
+	}
+	if c.listPendingBlocks().Covers(seal.Block, seal.Block) {
+		return fmt.Errorf("block %d of the newest snapshot is not uploaded yet", seal.Block)
+	}
+	return c.putSignedSnapshot(ctx, seal)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -29,7 +31,11 @@ func CheckSnapshotState(path string, genesis *chain.Genesis) (*chain.Entry, chai
 		return nil, chain.Schedule{}, err
 	}
 	defer file.Close()
-	reader := &diskio.TrackedReader{Reader: file}
+	return checkState(file, genesis)
+}
+
+func checkState(snapshot io.Reader, genesis *chain.Genesis) (*chain.Entry, chain.Schedule, error) {
+	reader := &diskio.TrackedReader{Reader: snapshot}
 	accounts, seal, err := ledger.ReadSnapshot(reader, genesis)
 	if reader.Failure != nil && err != nil {
 		return nil, chain.Schedule{}, reader.Failure
@@ -45,6 +51,48 @@ func CheckSnapshotState(path string, genesis *chain.Genesis) (*chain.Entry, chai
 		return nil, schedule, fmt.Errorf("%w: its accounts lack the state root of block %d", ErrForgedState, seal.Block)
 	}
 	return seal, schedule, nil
+}
+
+// SnapshotSummary describes a stored snapshot whose accounts give the state root of its seal.
+type SnapshotSummary struct {
+	Seal     *chain.Entry
+	Schedule chain.Schedule
+}
+
+// ReadSnapshotSummaries checks the snapshots up to lastBlock that are of its generation, except the opening balances,
+// and returns them oldest first. It needs the memory of one ledger.
+func (s *Store) ReadSnapshotSummaries(ctx context.Context, lastBlock uint64) (summaries []SnapshotSummary, _ error) {
+	last, err := s.ReadBlock(ctx, lastBlock, nil)
+	if errors.Is(err, ErrAbsent) || errors.Is(err, ErrCorrupt) {
+		// The replay names the first bad block.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	ids, err := s.ListSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Backward(ids) {
+		if id.Height == 0 || id.Height > lastBlock || id.Generation != chain.GetGeneration(last.Seal.Epoch) {
+			continue
+		}
+		var summary SnapshotSummary
+		err := s.ReadSnapshot(ctx, id, func(stored io.Reader) (err error) {
+			summary.Seal, summary.Schedule, err = checkState(stored, s.genesis)
+			if err == nil && summary.Seal.Block != id.Height {
+				err = fmt.Errorf("it is at %s", summary.Seal.Position())
+			}
+			return err
+		})
+		if errors.Is(err, ErrAbsent) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, summary)
+	}
+	return summaries, nil
 }
 
 // keyFollower verifies the seals of consecutive blocks, and learns the key changes that they record.

@@ -3,6 +3,7 @@ package coldstore
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -95,10 +96,12 @@ func (s *Store) ExtractNewest(ctx context.Context, directory string, logger *slo
 }
 
 func (s *Store) extractSnapshot(ctx context.Context, id SnapshotID, path string) (*chain.Entry, chain.Schedule, error) {
+	hash := sha256.New()
 	err := diskio.WriteFile(path, func(file io.Writer) error {
 		var fileErr error
 		err := s.ReadSnapshot(ctx, id, func(stored io.Reader) error {
 			return ledger.VerifySnapshot(io.TeeReader(stored, diskio.WriterFunc(func(data []byte) (int, error) {
+				hash.Write(data)
 				if fileErr == nil {
 					_, fileErr = file.Write(data)
 				}
@@ -114,6 +117,9 @@ func (s *Store) extractSnapshot(ctx context.Context, id SnapshotID, path string)
 	// Otherwise an old state could take the position of the newest.
 	if err == nil && (seal.Block != id.Height || chain.GetGeneration(seal.Epoch) != id.Generation) {
 		err = s.ReportCorruption(fmt.Errorf("the snapshot named after block %d is at %s", id.Height, seal.Position()))
+	}
+	if err == nil {
+		err = s.checkSnapshotSignature(ctx, id, hash.Sum(nil), seal, schedule)
 	}
 	return seal, schedule, err
 }

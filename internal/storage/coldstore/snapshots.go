@@ -107,7 +107,7 @@ func (s *Store) deleteOldSnapshots(ctx context.Context, verified SnapshotID) err
 	ids, err := s.ListSnapshots(ctx)
 	older := slices.DeleteFunc(ids, func(id SnapshotID) bool { return id.Height == 0 || id.Compare(verified) >= 0 })
 	for _, id := range older[min(len(older), keptSnapshotCount-1):] {
-		err = errors.Join(err, s.delete(ctx, s.getSnapshotKey(id)))
+		err = errors.Join(err, s.deleteSnapshot(ctx, id))
 	}
 	return err
 }

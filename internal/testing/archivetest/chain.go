@@ -57,6 +57,13 @@ func NewChainOfFiveProducers(t testing.TB, height int) *Chain {
 	return fillChain(t, built, height, 0, nil)
 }
 
+// NewVersion1Chain is NewChain for chainfixture.NewVersion1Network.
+func NewVersion1Chain(t testing.TB, height int) *Chain {
+	built := newEmptyChain(t)
+	built.Network = chainfixture.NewVersion1Network(1)
+	return fillChain(t, built, height, 0, nil)
+}
+
 func fillChain(t testing.TB, built *Chain, height, forkBlock int, beginFork func(*chainfixture.Branch)) *Chain {
 	random, branch := rand.New(rand.NewPCG(1, 0)), built.Network.NewBranch()
 	branch.OpenQuorumEpoch()

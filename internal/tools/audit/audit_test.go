@@ -150,3 +150,18 @@ func TestVoidMarkMayStartEarlyButNotLate(t *testing.T) {
 		assert.Equal(t, isValid, err == nil, "mark at %d: %v", index, err)
 	}
 }
+
+func TestSnapshotMustHaveTheSealAndAllChangesOfTheChain(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	branch := network.NewBranch()
+	change := network.ReplaceKey(1000, chain.SettingProducerKey, 1)
+	branch.AddConfigChange(change)
+	seal := branch.Seal()
+	auditor, err := audit.NewAuditor(network.Genesis, network.CloneAccounts())
+	require.NoError(t, err)
+	require.NoError(t, auditor.CheckDecodedBlock(branch.Blocks[1]))
+	schedule := branch.CloneAccounts().GetSchedule()
+	require.NoError(t, auditor.CheckSnapshot(seal, schedule))
+	require.ErrorContains(t, auditor.CheckSnapshot(seal, chain.Schedule{Genesis: network.Genesis}), "0 configuration changes")
+	require.ErrorContains(t, auditor.CheckSnapshot(newBranch().Blocks[1].SealEntry(), schedule), "another chain")
+}

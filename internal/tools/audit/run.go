@@ -66,6 +66,20 @@ func (a *Auditor) Run(ctx context.Context, fetch Source, lastBlock uint64, progr
 	return a.CheckState()
 }
 
+// CheckSnapshot checks the seal and the changes of a snapshot of the last checked block. Its caller has compared its
+// accounts with that seal.
+func (a *Auditor) CheckSnapshot(seal *chain.Entry, schedule chain.Schedule) error {
+	if seal.Hash != a.parentSeal.Hash {
+		return fmt.Errorf("%w: the snapshot of block %d is of another chain", ErrInvalidChain, seal.Block)
+	}
+	replayed := a.accounts.GetSchedule()
+	if schedule.ComputeHeadHash() != replayed.ComputeHeadHash() {
+		return fmt.Errorf("%w: the snapshot of block %d has %d configuration changes, expected the chain's %d",
+			ErrInvalidChain, seal.Block, len(schedule.Changes), len(replayed.Changes))
+	}
+	return nil
+}
+
 // VerifyFinality reports whether a quorum has signed certificate, with the keys of the audited chain.
 func (a *Auditor) VerifyFinality(certificate chain.FinalityCertificate) bool {
 	return chain.FinalityCertificate{Block: certificate.Block}.Merge(certificate.Signatures, a.signatures).IsComplete()

@@ -51,6 +51,7 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 	// Consecutive nonces of a sender may all have different origins, so each origin has a Submit of its own.
 	var pending []pendingSubmit
 	window := &m.forwarding.windows[nextHop]
+	m.observeSendQueue(now, window, nextHop)
 	// The rate of the chain opens the window of a link that has not carried requests lately.
 	room := window.GetRoom(now) + m.replication.window.GetSize(now) - flow.MinTransferBytes
 	for sentBytes := 0; sentBytes < min(room, maxForwardBytesPerStep); {

@@ -40,6 +40,8 @@ type Environment interface {
 	wire.Sender
 	// FlushMessages lets the messages of the step so far leave before its end.
 	FlushMessages()
+	// GetSendQueueBytes returns the size of the messages to an address that its machine has not acknowledged yet.
+	GetSendQueueBytes(to wire.Address) int
 	// RunInBackground starts task beside the machine, and arranges a step after it. The machine may do the task's work
 	// itself first.
 	RunInBackground(task func())

@@ -56,6 +56,7 @@ func (m *Machine) replicateEntry(now monotime.Time, message *wire.Append) {
 			// The link to a stopped peer takes no bandwidth, and a paused one may have no other source when it resumes.
 			window.Clear()
 		}
+		m.observeSendQueue(now, window, peer)
 		if window.GetRoom(now) > 0 {
 			window.RecordSent(now, uint64(now), len(entry.Encoded))
 			m.environment.Send(getPeerAddress(peer), message)
@@ -80,6 +81,19 @@ func (m *Machine) updateReplication(now monotime.Time) {
 	}
 	received := membership.GetCommittedPosition(m.genesis.Members(), m.index, getSequence, cmp.Compare[uint64])
 	m.replication.window.RecordDelivered(now, max(received, m.rotation.Finality.Committed().Sequence))
+	m.replication.window.ObserveSendQueue(now, func() (byteCount int) {
+		for peer := range m.genesis.Members().Peers(m.index) {
+			if m.rotation.Links.IsPeerConnected(now, peer) {
+				byteCount = max(byteCount, m.environment.GetSendQueueBytes(getPeerAddress(peer)))
+			}
+		}
+		return byteCount
+	})
+}
+
+// observeSendQueue updates the window of some of the messages to peer.
+func (m *Machine) observeSendQueue(now monotime.Time, window *flow.Window, peer uint8) {
+	window.ObserveSendQueue(now, func() int { return m.environment.GetSendQueueBytes(getPeerAddress(peer)) })
 }
 
 // getBatchRoom returns the room for the next batch.

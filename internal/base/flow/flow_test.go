@@ -72,3 +72,45 @@ func TestQueueOfOtherTrafficWidensAWindowByABoundedTime(t *testing.T) {
 	require.Equal(t, 600*time.Millisecond, window.GetRoundTrip())
 	require.Equal(t, expected, window.GetSize(now))
 }
+
+// runWindow keeps a window full on a link with that rate, and returns its last queue and the delivered bytes.
+func runWindow(bytesPerSecond int, duration time.Duration) (queueingDelay time.Duration, deliveredBytes int) {
+	const messageBytes = 10_000
+	var window Window
+	var sentCount, deliveredCount uint64
+	capacityBytes := 0
+	for now := monotime.Origin; now < monotime.Origin+duration; now += time.Millisecond {
+		capacityBytes = min(capacityBytes+bytesPerSecond/1000, int(sentCount-deliveredCount)*messageBytes)
+		deliveredCount += uint64(capacityBytes / messageBytes)
+		capacityBytes %= messageBytes
+		window.RecordDelivered(now, deliveredCount)
+		for window.GetRoom(now) > 0 {
+			sentCount++
+			window.RecordSent(now, sentCount, messageBytes)
+		}
+	}
+	queueingDelay = time.Duration(window.byteCount) * time.Second / time.Duration(bytesPerSecond)
+	return queueingDelay, int(deliveredCount) * messageBytes
+}
+
+func TestWindowFillsALinkWithAShortQueue(t *testing.T) {
+	const duration = 10 * time.Second
+	for _, bytesPerSecond := range []int{4 << 20, 40 << 20, 400 << 20} {
+		queueingDelay, deliveredBytes := runWindow(bytesPerSecond, duration)
+		require.Less(t, queueingDelay, 2*MaxQueueingDelay, "%d bytes/s", bytesPerSecond)
+		require.InEpsilon(t, float64(bytesPerSecond)*duration.Seconds(), deliveredBytes, 0.02)
+	}
+}
+
+func TestBytesThatHaveLeftTheSenderTakeLessOfAWindow(t *testing.T) {
+	var window Window
+	window.RecordSent(monotime.Origin, 1, 2*MinTransferBytes)
+	window.ObserveSendQueue(monotime.Origin, func() int { return 2 * MinTransferBytes })
+	require.Negative(t, window.GetRoom(monotime.Origin))
+	window.ObserveSendQueue(monotime.Origin, func() int { return 0 })
+	require.Positive(t, window.GetRoom(monotime.Origin))
+
+	window.RecordSent(monotime.Origin, 2, maxDepartedFactor*MinTransferBytes)
+	window.ObserveSendQueue(monotime.Origin, func() int { return 0 })
+	require.Negative(t, window.GetRoom(monotime.Origin))
+}

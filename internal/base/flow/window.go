@@ -14,6 +14,9 @@ const windowRoundTripPeriod = 50 * time.Millisecond
 // link may have delayed the samples, and the window would then refill the link as soon as that queue has drained.
 const maxWindowRoundTripExcess = 100 * time.Millisecond
 
+// maxDepartedFactor bounds the undelivered bytes that have left the sender, in windows. A proxy may hide a full link.
+const maxDepartedFactor = 8
+
 // GetWindowBytes returns the bytes that may be in transit on a path with that delivery rate and round trip. On a full
 // path they wait for about MaxQueueingDelay. On any other they let the rate grow.
 func GetWindowBytes(bytesPerSecond float64, roundTrip time.Duration) int {
@@ -25,7 +28,9 @@ type Window struct {
 	// messages holds the undelivered messages, oldest first, and byteCount is their size.
 	messages  []sentMessage
 	byteCount int
-	rate      RateMeter
+	// departedBytes is the part of byteCount that the receiver's machine has, as far as ObserveSendQueue has shown.
+	departedBytes int
+	rate          RateMeter
 	// roundTrip has only samples of messages with few bytes before them, so that the window's own queue cannot widen it.
 	roundTrip RecentMinimum[time.Duration]
 	// leastRoundTrip has the same samples, over leastRoundTripPeriod.
@@ -52,6 +57,7 @@ func (w *Window) RecordDelivered(now monotime.Time, number uint64) {
 	for ; deliveredCount < len(w.messages) && w.messages[deliveredCount].number <= number; deliveredCount++ {
 		message := &w.messages[deliveredCount]
 		w.byteCount -= message.byteCount
+		w.departedBytes = max(0, w.departedBytes-message.byteCount)
 		w.rate.Add(now, message.byteCount)
 		if message.isUnqueued {
 			w.roundTrip.Record(now, windowRoundTripPeriod, now-message.sentAt)
@@ -65,7 +71,20 @@ func (w *Window) RecordDelivered(now monotime.Time, number uint64) {
 func (w *Window) RecordReceived(now monotime.Time, byteCount int) { w.rate.Add(now, byteCount) }
 
 // Clear forgets the undelivered messages.
-func (w *Window) Clear() { w.messages, w.byteCount = w.messages[:0], 0 }
+func (w *Window) Clear() { w.messages, w.byteCount, w.departedBytes = w.messages[:0], 0, 0 }
+
+// ObserveSendQueue calls getQueuedBytes if the window is filling up. That returns the bytes that the sender's process
+// and socket still hold. The others wait for a receiver that is short of CPU time, not for the link, and a smaller
+// window would only leave that receiver idle later.
+func (w *Window) ObserveSendQueue(now monotime.Time, getQueuedBytes func() int) {
+	if w.getUsedBytes() > w.GetSize(now)/4 {
+		w.departedBytes = max(0, w.byteCount-getQueuedBytes())
+	}
+}
+
+func (w *Window) getUsedBytes() int {
+	return max(w.byteCount-w.departedBytes, w.byteCount/maxDepartedFactor)
+}
 
 // GetRoundTrip returns the time in which a message is delivered if none is before it.
 func (w *Window) GetRoundTrip() time.Duration { return w.roundTrip.Get() }
@@ -73,7 +92,7 @@ func (w *Window) GetRoundTrip() time.Duration { return w.roundTrip.Get() }
 // GetQueueingDelay returns for how long the oldest undelivered message has been queued, or 0 unless half of the window
 // is in use.
 func (w *Window) GetQueueingDelay(now monotime.Time) time.Duration {
-	if w.byteCount < w.GetSize(now)/2 {
+	if w.getUsedBytes() < w.GetSize(now)/2 {
 		return 0
 	}
 	return max(0, now-w.messages[0].sentAt-w.roundTrip.Get())
@@ -86,7 +105,9 @@ func (w *Window) GetSize(now monotime.Time) int {
 }
 
 // GetRoom returns the bytes that may be sent now. It is not positive while the window is full.
-func (w *Window) GetRoom(now monotime.Time) int { return w.GetSize(now) - w.byteCount }
+func (w *Window) GetRoom(now monotime.Time) int { return w.GetSize(now) - w.getUsedBytes() }
 
 // GetLowPriorityRoom is GetRoom for messages that must leave half of the window to the others.
-func (w *Window) GetLowPriorityRoom(now monotime.Time) int { return w.GetSize(now)/2 - w.byteCount }
+func (w *Window) GetLowPriorityRoom(now monotime.Time) int {
+	return w.GetSize(now)/2 - w.getUsedBytes()
+}

@@ -68,7 +68,10 @@ type link struct {
 	}
 
 	queuedBytes atomic.Int64
-	mu          struct {
+	// writingBytes is the size of the write in progress, and writingSocket repeats socket for readers without the lock.
+	writingBytes  atomic.Int64
+	writingSocket atomic.Pointer[socket.Conn]
+	mu            struct {
 		sync.Mutex
 		queue []wire.Message
 	}
@@ -82,6 +85,7 @@ func newLink(mesh *Mesh, remote wire.Address, connection *tls.Conn) *link {
 	protocol, _ := mesh.options.Credentials.findProtocol(connection.ConnectionState().NegotiatedProtocol)
 	l.messageVersion = protocol.messageVersion
 	l.socket, l.frames = connection.NetConn().(*socket.Conn), NewFrameReader(l)
+	l.writingSocket.Store(l.socket)
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	l.connection = l.takeOwnership(connection)
 	l.renewal.reading, l.renewal.successors = l.connection, make(chan *ownedConnection, 1)
@@ -187,7 +191,9 @@ func (l *link) writeMessages(buffer *bytes.Buffer, messages []wire.Message) erro
 
 func (l *link) flush(buffer *bytes.Buffer) error {
 	l.hasWritten.Store(true)
+	l.writingBytes.Store(int64(buffer.Len()))
 	byteCount, err := buffer.WriteTo(l.connection)
+	l.writingBytes.Store(0)
 	l.metrics.sentBytes.Add(float64(byteCount))
 	return err
 }

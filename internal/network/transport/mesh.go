@@ -127,6 +127,15 @@ func (m *Mesh) enqueue(to wire.Address, message wire.Message) *link {
 	return nil
 }
 
+// GetSendQueueBytes returns the size of the messages to remote that its machine has not acknowledged yet.
+func (m *Mesh) GetSendQueueBytes(remote wire.Address) int {
+	link := m.getLink(remote)
+	if link == nil {
+		return 0
+	}
+	return int(link.queuedBytes.Load()+link.writingBytes.Load()) + link.writingSocket.Load().GetSendQueueBytes()
+}
+
 // IsConnected reports whether a link to remote exists and has shown recent progress.
 func (m *Mesh) IsConnected(remote wire.Address) bool {
 	link := m.getLink(remote)

@@ -64,6 +64,7 @@ func (l *link) switchConnection(next *ownedConnection) {
 	l.writer.Lock()
 	previous := l.connection
 	l.connection, l.socket = next, next.getSocket()
+	l.writingSocket.Store(l.socket)
 	l.writer.Unlock()
 	go func() {
 		if err := previous.CloseWrite(); err != nil {

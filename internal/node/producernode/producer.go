@@ -356,6 +356,9 @@ func (s *sealer) Send(to wire.Address, message wire.Message) {
 // FlushMessages implements producer.Environment.
 func (s *sealer) FlushMessages() { s.outbox.FlushInBackground() }
 
+// GetSendQueueBytes implements producer.Environment.
+func (s *sealer) GetSendQueueBytes(to wire.Address) int { return s.mesh.GetSendQueueBytes(to) }
+
 // RunInBackground implements producer.Environment.
 func (s *sealer) RunInBackground(task func()) {
 	go func() {

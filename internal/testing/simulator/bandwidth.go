@@ -110,3 +110,13 @@ func (n *node) sendSegment() {
 
 // isEgressLimited reports whether the node's messages take the queue of its link.
 func (n *node) isEgressLimited() bool { return n.egress.bytesPerSecond != 0 || n.egress.isSending }
+
+// GetSendQueueBytes implements producer.Environment. It omits the bytes that are on their way.
+func (s *sealer) GetSendQueueBytes(to wire.Address) int {
+	for _, c := range s.egress.connections {
+		if c.receiver.id == to.Node && c.lane == to.Lane {
+			return c.queuedBytes
+		}
+	}
+	return 0
+}

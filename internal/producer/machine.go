@@ -293,7 +293,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.answerProbes(now)
 	m.answerRouteProbes(now)
 	m.log.SetDistant(m.rotation.Ranker.HasDistantQuorum(now))
-	m.log.SetLinkFull(m.isLinkFull(now))
+	m.log.SetPeersLate(m.rotation.Role() == rotation.RoleLeader && m.replication.window.IsLate(now))
 	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))
 	m.fetchMissing(now)
 

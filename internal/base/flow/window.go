@@ -89,6 +89,11 @@ func (w *Window) getUsedBytes() int {
 // GetRoundTrip returns the time in which a message is delivered if none is before it.
 func (w *Window) GetRoundTrip() time.Duration { return w.roundTrip.Get() }
 
+// IsLate reports whether much of the stream is overdue, for whatever reason.
+func (w *Window) IsLate(now monotime.Time) bool {
+	return w.byteCount >= MinTransferBytes && now-w.messages[0].sentAt-w.leastRoundTrip.Get() > MaxQueueingDelay/2
+}
+
 // GetQueueingDelay returns for how long the oldest undelivered message has been queued, or 0 unless half of the window
 // is in use.
 func (w *Window) GetQueueingDelay(now monotime.Time) time.Duration {

@@ -94,7 +94,7 @@ type Client struct {
 	// progressBound is the age of proven progress at which a breaker opens.
 	progressBound time.Duration
 	isDistant     bool
-	isLinkFull    bool
+	arePeersLate  bool
 	gateways      []*gateway
 	surveyAt      monotime.Time
 	// surveyedRoundTrip is the least round trip of an active gateway at surveyAt.
@@ -235,13 +235,13 @@ func (c *Client) isSilent(now monotime.Time, g *gateway) bool {
 // Otherwise it is load, and more reads would prolong it.
 func (c *Client) SetDistant(isDistant bool) { c.isDistant = isDistant }
 
-// SetLinkFull says whether the entries for the peers are queued too. The cause of a late ack is then the producer's own
-// link, which every gateway shares, so only proven losses are sent again.
-func (c *Client) SetLinkFull(isLinkFull bool) { c.isLinkFull = isLinkFull }
+// SetPeersLate says whether the entries for the peers are late too. The cause of a late ack is then the producer's own
+// link or machine, which every gateway shares, so only proven losses are sent again.
+func (c *Client) SetPeersLate(arePeersLate bool) { c.arePeersLate = arePeersLate }
 
 // mayCopy reports whether budget may pay for another copy.
 func (c *Client) mayCopy(now monotime.Time, budget *flow.Budget) bool {
-	return !c.isLinkFull && budget.IsAvailable(now)
+	return !c.arePeersLate && budget.IsAvailable(now)
 }
 
 // needsOverlappingReads reports whether g has a current proof, which the answer to a read that is sent after the

@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Overload
 
+- [flow-control](flow-control.md): Budgets and windows that end the collapses on full links.
 - [overload](overload.md): Refusing load without a collapse.
 - [holding](holding.md): Holding payments instead of refusing them.
 - [sender-queues](sender-queues.md): One queue for each sender, since replaced.

@@ -42,9 +42,9 @@ Payments of 4 KiB or more share links and queues with small ones, so their backl
 
 | Place | Rule |
 | --- | --- |
-| Gateway | It has 2 MiB of them on the way to their first execution, which the leader reports. The others wait in arrival order, and one that is sent again regains its position. |
-| Leader | It sequences 24 MiB/s of them, into at most half of a block. A batch of them waits until the previous one is committed. |
-| Log | Such a batch also waits for the brokers' acks of the previous one, but for 40 ms at most, which leaves about 6 MiB/s. It does not wait for a log that is down, or over 40 ms away. |
+| Gateway | It has a [window](flow-control.md) of them, at most 2 MiB, on the way to their first execution, which the leader reports. The others wait in arrival order, and one that is sent again regains its position. |
+| Leader | It sequences 24 MiB/s of them, into at most half of a block. They get half of the window of its peers. |
+| Log | They also get half of a window of the brokers' acks. They do not wait for a log whose acks stand still for 250 ms, or that is over 40 ms away. |
 
 Small payments therefore overtake large ones. If one is then refused for its funds or its nonce, and an earlier payment at the same gateway may supply that, the gateway waits for that payment and sends the small one again.
 

@@ -1,6 +1,8 @@
 # promise-60: late acks multiply the leader's outgoing traffic
 
-**Open.** The leader and the gateways treat a queue on the leader's own link as a faulty relay or log, and their failover sends more bytes through that queue.
+**Fixed** by the [flow control](../flow-control.md), on one machine with limited links. It has not run on separate machines since. `TestQueueingDelayDoesNotMultiplyLeaderEgress` is the former expected failure, and `TestGoodputReturnsOnLimitedLinks` shows the feedback loop. The rest of this entry describes df36867a.
+
+The leader and the gateways treat a queue on the leader's own link as a faulty relay or log, and their failover sends more bytes through that queue.
 
 **Found** on separate machines at 380,000 to 500,000 payments/s, with every node up: lost quorums, solo seals, void marks, and block gaps of 1.6 s and more. A machine's link saturated near 500 MB/s.
 

@@ -48,12 +48,13 @@ So a cost at the peak is neither shown nor excluded. At 3,000/s the p99 was 9.3,
 - **Slower reads voided them too.** Reading the log only after the previous answer let its views go stale at that distance.
 - **A longer route looked like a queue,** and gateways refused to follow a producer for 20 s. A light stream is now exempt, and a delay that all brokers' links share is subtracted.
 - **The window's own queue made each leader unfit in turn,** because it counted as distance. It now counts as the delay of a turn, which the successor compares with.
+- **The window took another sender's queue for its route,** and opened to 2 MB when a slow link recovered: 2 of 12 seeds of the trigger "slow producer links" collapsed, and none with a bound. A round trip now counts at most 100 ms above the least of the last 10 to 20 s.
 - **A solo leader skipped paused peers,** which then lacked the chain when it stopped. It now skips only a peer whose statuses arrive.
 - **Resend rounds doubled on the acks of the originals.** The budget bounded that, but it was spent at every delay.
 - **One batch of large payments for each commit** left a slow link half idle. The byte windows replace it, and the 40 ms hold for the log.
 
 ## Still open
 
-- promise-70: after a burst, a load of only large payments on 70 Mbit/s can take more than 5 s to drain. The leader's queue is first in, first out, and nothing refuses the excess early.
+- promise-71: after a burst, a load of only large payments on 70 Mbit/s can take more than 5 s to drain. The leader's queue is first in, first out, and nothing refuses the excess early.
 - A link that slows down fourfold still costs an election, because statuses follow up to 50 ms of entries at the old rate. That needs step F.
 - crash-47 and crash-52 need the admission.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newLimitedScenario returns a cluster on links of 100 Mbit/s, of which its load takes loadPercent at the leader.
@@ -72,6 +73,15 @@ func TestSoloChainMergesAtTheRateOfItsLink(t *testing.T) {
 	})
 	require.Equal(t, head.Hash, s.history.blocks[head.Block].SealEntry().Hash)
 	s.end()
+}
+
+func TestKnownIssueBacklogOfLargePaymentsDrainsSlowly(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		*parameters = newCongestionSettings(defaultProducerCount, 70, 50, 12_000)
+	})
+	s.runTrigger(burstTrigger)
+	knownbug.ExpectFailure(t, "promise-71", func() error { return s.findViolation(0, "payments were confirmed within") })
 }
 
 func TestCongestionSeeds(t *testing.T) {

@@ -67,7 +67,7 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 		return
 	}
 	if m.rotation.Finality.FindNewFinal() == nil {
-		m.fetchers.catchUp.Step(now, m.tree, m.rotation.Finality.Final().Block)
+		m.fetchers.catchUp.Step(now, m.tree, m.rotation.Finality.Final().Block, m.rotation.Head())
 	}
 	for index := range m.genesis.Members().All() {
 		if index != m.index {

@@ -22,3 +22,13 @@ One run of the finder's script for each build, with 6 gateways, all nodes on 3 c
 **Cost.** Each proof of an old payment takes one more request, also when many are of one block. A producer keeps up to 32 MiB of trees.
 
 **The same mistake elsewhere.** A payment by its index and a block's payment count already read no block. Calls that return a block, its receipts or its logs still download it. So does the proof of a voided preconfirmation, whose detached certificate has 32 bytes for each payment of its block.
+
+## A merged solo chain was downloaded again
+
+A lead of the same kind: after returning producers had merged a solo chain on 100 Mbit/s links, an archive sent them about as many bytes again.
+
+A node that lacks a final seal asked the archive for the block after its own final one, although it held nearly all the solo blocks up to that seal. Each request also starts a download that runs ahead. It now first asks for the last block of its own chain, which shows all earlier ones to be final. If that block is on another fork, it goes on as before.
+
+The blocks that the archives served after an outage of 25 s, counted by a patched build: 30 in one run before, of which the receiver held 25; 68 with the change in producers only, because each gateway then started a download; 6 and 17 with it in both. A producer that is still far behind fetches and downloads at once, so a few blocks still arrive twice.
+
+`TestCatchUpDownloadsOneOfTheBlocksThatTheTreeHolds` in `internal/state/entrytree` is the test. A node on another fork downloads one block more.

@@ -28,3 +28,8 @@ None of these was reproduced or fixed: the five cores that were free cannot carr
 ## The log of void marks
 
 Every solo block has a void mark, and each was logged as a warning. Only the first of a run is now: `TestRunOfVoidMarksIsLoggedOnce`.
+
+## Sealing while loading, second look
+
+It is still not built. `Sequencer.OpenEmptyBlocks` now writes empty blocks without moving the ledger, which is the smallest part. The rotation, the links and the API all start after the load.
+A producer that sealed without them could not tell a lone start from an ordinary restart, so each restart of a large node would publish solo blocks with void marks at old heights.

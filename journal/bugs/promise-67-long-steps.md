@@ -19,6 +19,20 @@ CPU times are of one Xeon thread on a busy machine, in a unit test with entries 
 | The removal of an abandoned chain waits for the next seal or proof if it might end after the deadline. | 200,000 entries take 221 ms, which now follow a seal and never precede it. | That producer finalizes up to an interval later. | `TestLongAbandonedChainIsRemovedAfterTheDeadlineSeal` |
 | A follower writes its empty deadline blocks without moving its ledger. | No revert of the open block, which made a step of 62 ms in the simulator. The catch-up keeps its progress. | A second way to write a seal. A block that records a configuration change is still reverted. | `TestDeadlineSealOnAPrefixRevertsLittle` |
 
+On real processes at 2,000 payments/s, 12 pauses of 0.3 to 5 s caused no seal at a deadline and no void. The worst block gap was 1.013 s, and 1.005 s with df36867a.
+Both opened a solo epoch after each of the 8 pauses below 1 s, through the election.
+
+## The disk goroutine still runs steps
+
+A build in which it calls `Notify` in place of `Poll`, on producers and brokers, ran alternately with the unchanged one: 10 s at 3,000 payments/s, 3 gateways, on four cores that other work saturated.
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| `Poll` | 24, 32, 15 | 81, 124, 57 |
+| `Notify` | 17, 25, 30 | 88, 184, 94 |
+
+That shows no gain, so nothing was changed. The noise is large, and a high rate on idle cores was not measured.
+
 ## What failed
 
 - **One round trip after a pause, and nothing else.** A proof is a reading of the own clock from before a seal. A paused producer sent no readings, so its first useful proof comes with the

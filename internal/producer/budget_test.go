@@ -125,3 +125,26 @@ func TestSlowStepDoesNotMoveTheDeadline(t *testing.T) {
 	require.Equal(t, 1350*time.Millisecond, measureDeadline(gap), "the gap was the producer's own work")
 	require.Equal(t, 1400*time.Millisecond, measureDeadline(0), "the gap was a pause")
 }
+
+func TestEmptyBlocksEqualThoseOfALedgerAtTheirParent(t *testing.T) {
+	machine, network := newBudgetMachine(t)
+	branch := network.NewBranch()
+	branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 1})
+	parent := branch.Seal()
+	branch.AddTransfers(chainfixture.Transfer{Sender: 2, Value: 1})
+	for _, entry := range branch.Entries {
+		machine.receiveEntry(monotime.Origin, wire.Address{}, entry)
+	}
+	machine.moveToward(branch.Head())
+	open, blocks := machine.sequencer.OpenEmptyBlocks(parent)
+	written := []*chain.Entry{open, blocks.Seal(), blocks.Seal()}
+	require.Equal(t, branch.Head(), machine.chain.Head())
+
+	machine.moveToward(parent)
+	expected := []*chain.Entry{
+		machine.sequencer.Open(parent.Epoch, true, nil), machine.sealOpenBlock(), machine.sealOpenBlock(),
+	}
+	for index, entry := range expected {
+		require.Equal(t, entry.Encoded, written[index].Encoded, "entry %d", index)
+	}
+}

@@ -36,12 +36,25 @@ func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 		if w.response.isOverdue(now) && (p.stage == stageHeld || p.isParked(now)) {
 			return true
 		}
+		if t.isHandOffDue(now, p, w) {
+			return true
+		}
 		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
 		if p.stage == stageHeld || p.stage == stageBuffered {
 			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))
 		}
 		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait)
 	})
+}
+
+// isHandOffDue reports whether a light gateway passes a call to a replica without its own wait for a quorum. The replica
+// waits for leaderWait again, and a short timeout has no room for both.
+func (t *tracker) isHandOffDue(now monotime.Time, p *payment, w waiter) bool {
+	if !t.isLight() || w.timeout >= 2*t.genesis.Scale(leaderWait) || !p.needsQuorum() {
+		return false
+	}
+	leader, _ := t.upstream.findRoutingLeader(now)
+	return leader != wire.NoProducer && !t.upstream.hasQuorumLeader(now) && now > t.upstream.getForwardingExpiry()
 }
 
 // getBufferStallTime returns since when p, of stageHeld or stageBuffered, has lacked a leader to be sent to, or a time

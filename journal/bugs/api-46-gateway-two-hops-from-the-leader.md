@@ -1,4 +1,4 @@
-# api-46, first half: a gateway two hops from the leader refused payments
+# api-46: a gateway two hops from the leader refused payments, and a light one waited twice
 
 **Found by** a model testing quorums. A gateway that reached only a follower without a link to the leader refused a quarter of its sends, and all of them with leader priorities.
 
@@ -10,3 +10,8 @@ A peer of an earlier release answers such a probe itself, which proves nothing, 
 **Test.** `TestGatewayTwoHopsFromTheLeaderPreconfirms` failed without the fix. The case was not repeated on real processes.
 
 **Cost.** A map lookup for each relayed answer.
+
+## The light gateway
+
+Without a quorum, a light gateway answered a call with a timeout of 200 ms after 820 ms. It waited for a leader, and then passed the call to a replica, which waited as long again.
+It now passes on at once a call whose timeout has no room for both waits. `TestLightGatewayWithoutAQuorumWaitsOnlyOnce` failed without that. The case was not repeated on real processes.

@@ -80,3 +80,19 @@ func TestFullGatewayReportsTheVoidsOfLightOnes(t *testing.T) {
 	startBrokers()
 	s.end()
 }
+
+func TestLightGatewayWithoutAQuorumWaitsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.hasLightGateways, parameters.allowsVoids = true, true })
+	start := s.applyToEach(s.producers&^s.findLeader().toSet(), (*node).stop)
+	s.advance(3 * time.Second)
+	s.clients.isStopped = true
+	p, sentAt := s.newTransfer(s.clients.wallets[0], 0), s.now
+	s.submit(s.getNode(wire.Gateway(1)), chainview.GoalConfirmed, 200*millisecond, p)
+	s.advance(time.Second)
+	require.ErrorIs(t, p.calls[0].err, chainview.ErrUnavailable)
+	require.Less(t, p.calls[0].endedAt-sentAt, minCallTimeout+maxCallOverrun)
+	s.clients.isStopped = false
+	start()
+	s.end()
+}

@@ -6,6 +6,6 @@
 
 **Cause.** Not proven. The period of 300 ms leaves a margin of 200 ms, and those gateways had steps of up to 413 ms. On eight cores there was no such gap.
 
-**Test.** None that fails every time. `test/audit/run-matrix 32493` showed it in four of six devnets.
+**Test.** `test/audit/run-matrix 32493` showed it in four of six devnets. `TestKnownIssueSlowStepOfAFeedDelaysItsHeartbeats` is expected to fail. It shows one way, by holding the lock that a feed's step shares with the heartbeats, and does not prove that this was the way in the audit.
 
 **Not tried.** A shorter period, which would cost every subscriber more.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -82,6 +83,36 @@ func TestKnownIssueBacklogOfLargePaymentsDrainsSlowly(t *testing.T) {
 	})
 	s.runTrigger(burstTrigger)
 	knownbug.ExpectFailure(t, "promise-71", func() error { return s.findViolation(0, "payments were confirmed within") })
+}
+
+// The isolated producer takes large payments faster than the links can later carry them to the others and to the log.
+func TestKnownIssueAbandonedBacklogOutlastsItsPromise(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.paymentPeriod, parameters.linkBytesPerSecond = 100*millisecond, 70*bytesPerMegabit
+	})
+	sender, isolated := s.newFundedWallet(), s.findFollower()
+	s.clients.avoided = isolated.toSet()
+	heal := s.cut(isolated.toSet(), (s.producers|s.gateways)&^isolated.toSet(), false)
+	s.advance(3 * time.Second)
+	var abandoned []*payment
+	for range 10 {
+		transfers := s.newTransfers(sender, 64, largeMemoBytes)
+		s.submit(isolated, chainview.GoalSealed, 5*time.Second, transfers...)
+		abandoned = append(abandoned, transfers...)
+		s.advance(time.Second)
+	}
+	s.advance(2 * time.Second)
+	require.False(t, slices.ContainsFunc(abandoned, func(p *payment) bool { return !p.hasProvisionalReceipt }))
+	heal()
+	s.advance(outcomeTimeout)
+	knownbug.ExpectFailure(t, "promise-68", func() error {
+		abandoned = slices.DeleteFunc(abandoned, func(p *payment) bool { return p.resolvedAt != 0 })
+		if len(abandoned) == 0 {
+			return nil
+		}
+		return fmt.Errorf("%d payments have no outcome %s after the partition", len(abandoned), outcomeTimeout)
+	})
 }
 
 func TestCongestionSeeds(t *testing.T) {

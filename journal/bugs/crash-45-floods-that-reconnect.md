@@ -16,6 +16,8 @@
 
 The first version charged only for the calls. A lone call costs several times as much as one of a batch, so the limit still let those floods take the cores.
 
+Those floods began before the measurement. With the start of the flood in it, batches of 32 gave 234 ms and 62% before, and 180 ms and 98% after, because the meter first allows its burst. 2,900 new connections a second, each with 32 calls and closed unread, gave 590 ms and 45% before, and 173 ms and 95% after.
+
 **Tests.** `TestFloodThatReconnectsIsRateLimited`, which was the expected failure, and `TestFloodOfSmallRequestsIsLimitedAndDelaysNoUsefulPayment`.
 
 **Cost.** Two atomic loads for each payment. At an address that floods, an honest batch takes two round trips, an invalid payment's answer up to 1 s, and the rest of its batch may be refused.

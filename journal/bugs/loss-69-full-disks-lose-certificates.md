@@ -10,4 +10,6 @@
 
 **Test.** `TestCertificatesOutlastAStalledArchive` in the simulator.
 
+In 3 of 17 reruns of the finder's script, with several clusters on the same 3 cores, a gateway still gave no proof for some payments. In the two runs that were examined, the answer was -32005 for a full queue of history requests, and a second request gave every proof.
+
 **Cost.** While the archive lags, each record has one more certificate of each kind for each block of the lag.

@@ -189,6 +189,9 @@ func (d *Deployment) AddNode(role wire.Role, machine Machine) (wire.NodeID, erro
 		*machines = (*machines)[:node.Index]
 		return node, err
 	}
+	if err := d.copyPendingFields(); err != nil {
+		return node, err
+	}
 	if err := d.setEndpoints(node, d.Topology.getMetricsEndpoint(node), d.Topology.getClusterEndpoint(node)); err != nil {
 		return node, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 )
 
 // No node reads the topology, and an operator may set a field in a node's configuration alone. So an edit of the
@@ -44,11 +45,64 @@ func readTopologyEdits(directory string) (*topologyEdits, error) {
 	edits := &topologyEdits{directory: directory, current: current}
 	edits.synced, err = ReadTopology(filepath.Join(directory, syncedTopologyName))
 	if errors.Is(err, fs.ErrNotExist) {
-		// A history_url that a producer lacks is the one edit which shows without the earlier version.
-		edits.synced, edits.isSyncedUnknown, err = new(*current), true, nil
-		edits.synced.HistoryURL = ""
+		edits.synced, edits.isSyncedUnknown = current, true
+		return edits, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return edits, err
+	edits.adoptNodes(wire.RoleGateway)
+	edits.adoptNodes(wire.RoleVerifier)
+	return edits, nil
+}
+
+// adoptNodes gives synced the nodes that a command of any release has added or removed, as their bundles show.
+func (e *topologyEdits) adoptNodes(role wire.Role) {
+	synced := e.synced.getMachineList(role)
+	for index, machine := range e.current.getMachines(role) {
+		hasBundle := e.hasBundle(wire.NodeID{Role: role, Index: uint16(index)})
+		if index == len(*synced) && (hasBundle || machine.IsRemoved) {
+			*synced = append(*synced, machine)
+		} else if index < len(*synced) && machine.IsRemoved && !hasBundle {
+			(*synced)[index].IsRemoved = true
+		}
+	}
+}
+
+// readFields returns listFields of the configuration of node, or nil if it has no bundle.
+func (e *topologyEdits) readFields(node wire.NodeID) (map[string]any, error) {
+	contents, err := textfile.Read(e.getConfigurationPath(node))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var file config.File
+	if err := config.DecodeTOML(contents, &file); err != nil {
+		return nil, fmt.Errorf("%s: %w", e.getConfigurationPath(node), err)
+	}
+	return listFields(&file)
+}
+
+// checkUnambiguous fails if, without a synced version, nothing shows whether a field of the topology or that of a node
+// was edited later.
+func (e *topologyEdits) checkUnambiguous() (problems error) {
+	if !e.isSyncedUnknown {
+		return nil
+	}
+	for _, node := range e.current.ListNodes() {
+		actual, actualErr := e.readFields(node)
+		current, currentErr := listFields(e.current.BuildConfiguration(node))
+		problems = errors.Join(problems, actualErr, currentErr)
+		for _, name := range copiedFieldNames {
+			// A node refuses to start without read_access, and names set-access.
+			isComparable := actual != nil && current[name] != nil && (name != "read_access" || actual[name] != nil)
+			if isComparable && !reflect.DeepEqual(current[name], actual[name]) {
+				problems = errors.Join(problems,
+					fmt.Errorf("%s lacks the topology's %s, %v", e.getConfigurationPath(node), name, current[name]))
+			}
+		}
+	}
+	return problems
 }
 
 // listFields returns the values of a configuration by the names of their fields. Those in a table are TABLE.FIELD.
@@ -82,27 +136,22 @@ func (e *topologyEdits) getConfigurationPath(node wire.NodeID) string {
 // listPendingFields returns the edited fields that the configuration of node lacks, with their values in the topology.
 // The value of a removed field is nil.
 func (e *topologyEdits) listPendingFields(node wire.NodeID) (map[string]any, error) {
-	contents, err := textfile.Read(e.getConfigurationPath(node))
-	if errors.Is(err, fs.ErrNotExist) || !slices.Contains(e.synced.ListNodes(), node) {
+	if !slices.Contains(e.synced.ListNodes(), node) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
 	synced, syncedErr := listFields(e.synced.BuildConfiguration(node))
 	current, currentErr := listFields(e.current.BuildConfiguration(node))
 	if err := errors.Join(syncedErr, currentErr); err != nil || reflect.DeepEqual(synced, current) {
 		return nil, err
 	}
-	var file config.File
-	if err := config.DecodeTOML(contents, &file); err != nil {
-		return nil, fmt.Errorf("%s: %w", e.getConfigurationPath(node), err)
+	actual, err := e.readFields(node)
+	if actual == nil {
+		return nil, err
 	}
-	actual, err := listFields(&file)
 	pending := map[string]any{}
 	for _, name := range slices.Concat(slices.Collect(maps.Keys(synced)), slices.Collect(maps.Keys(current))) {
 		// A value that neither version gives is the operator's own. That of a copied field yields to the later edit.
-		isReplaced := reflect.DeepEqual(actual[name], synced[name]) ||
-			slices.Contains(copiedFieldNames, name) && !e.isSyncedUnknown
+		isReplaced := reflect.DeepEqual(actual[name], synced[name]) || slices.Contains(copiedFieldNames, name)
 		if isReplaced && !reflect.DeepEqual(current[name], synced[name]) && !reflect.DeepEqual(current[name], actual[name]) {
 			pending[name] = current[name]
 		}
@@ -185,8 +234,9 @@ func (e *topologyEdits) checkUnit(node wire.NodeID) error {
 }
 
 // SyncTopology copies the edits of the topology in directory into the bundles, and describes each copy. It changes
-// nothing, and fails, if an edit cannot be copied and the bundles lack it.
-func SyncTopology(directory string) (descriptions []string, _ error) {
+// nothing, and fails, if an edit cannot be copied and the bundles lack it. In a directory of an earlier release it also
+// fails if a bundle contradicts the topology, unless keepsBundles is set.
+func SyncTopology(directory string, keepsBundles bool) (descriptions []string, _ error) {
 	edits, err := readTopologyEdits(directory)
 	if err != nil {
 		return nil, err
@@ -194,16 +244,44 @@ func SyncTopology(directory string) (descriptions []string, _ error) {
 	if err := edits.checkApplied(true); err != nil {
 		return nil, fmt.Errorf("%s has edits without an effect:\n%w", filepath.Join(directory, TopologyName), err)
 	}
-	for _, node := range edits.current.ListNodes() {
-		names, err := edits.copyFields(node)
+	if err := edits.checkUnambiguous(); err != nil && !keepsBundles {
+		return nil, fmt.Errorf("%w\nmake them agree, or keep the bundles' values with: zanzibar init sync --keep-bundles", err)
+	}
+	descriptions, err = edits.copyToAllBundles()
+	if err != nil {
+		return descriptions, err
+	}
+	return descriptions, writeTOML(filepath.Join(directory, syncedTopologyName), edits.current)
+}
+
+func (e *topologyEdits) copyToAllBundles() (descriptions []string, _ error) {
+	for _, node := range e.current.ListNodes() {
+		names, err := e.copyFields(node)
 		if err != nil {
 			return descriptions, err
 		}
 		for _, name := range names {
-			descriptions = append(descriptions, fmt.Sprintf("%s now has the %s of the topology", node, name))
+			description := fmt.Sprintf("%s now has the %s of the topology", node, name)
+			if name == "history_url" && objectstore.GetDirectory(e.current.HistoryURL) != "" {
+				description += "; list its directory in ReadWritePaths of the node's unit"
+			}
+			descriptions = append(descriptions, description)
 		}
 	}
-	return descriptions, writeTOML(filepath.Join(directory, syncedTopologyName), edits.current)
+	return descriptions, nil
+}
+
+// copyPendingFields precedes the addition of a node, whose bundle gets the copied fields as they are now. Unless the
+// others get them too, the undoing of such an edit would not reach it.
+func (d *Deployment) copyPendingFields() error {
+	edits, err := readTopologyEdits(d.Directory)
+	if err != nil || edits.isSyncedUnknown {
+		return err
+	}
+	if _, err := edits.copyToAllBundles(); err != nil {
+		return err
+	}
+	return edits.saveIfApplied()
 }
 
 // SyncBundle is the copy of SyncTopology for a node that runs inside its cluster directory, and returns the names of
@@ -225,6 +303,9 @@ func SyncBundle(configurationPath string) (names []string, _ error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if edits.isSyncedUnknown {
+		return nil, edits.checkRetentionHasStorage(node)
+	}
 	names, err = edits.copyFields(node)
 	if err != nil || len(names) == 0 {
 		return nil, err
@@ -232,13 +313,45 @@ func SyncBundle(configurationPath string) (names []string, _ error) {
 	return names, edits.saveIfApplied()
 }
 
-// saveIfApplied makes the current version the synced one, unless an edit is pending.
+// checkRetentionHasStorage fails if node would delete blocks that the topology says are in an object storage.
+func (e *topologyEdits) checkRetentionHasStorage(node wire.NodeID) error {
+	actual, err := e.readFields(node)
+	if err != nil || e.current.HistoryURL == "" || actual["retention_blocks"] == nil || actual["history_url"] != nil {
+		return err
+	}
+	return fmt.Errorf("%s has retention_blocks, and lacks the topology's history_url; make them agree, or keep the "+
+		"bundle's value with: zanzibar init sync --keep-bundles", e.getConfigurationPath(node))
+}
+
+// saveIfApplied makes the current version the synced one. While an edit is pending, it does so only for each copied
+// field that all bundles have.
 func (e *topologyEdits) saveIfApplied() error {
-	isApplied := e.checkApplied(false) == nil
-	if !isApplied {
+	isApplied := e.checkApplied(false) == nil && e.checkUnambiguous() == nil
+	if isApplied {
+		return writeTOML(filepath.Join(e.directory, syncedTopologyName), e.current)
+	} else if e.isSyncedUnknown {
 		return nil
 	}
-	return writeTOML(filepath.Join(e.directory, syncedTopologyName), e.current)
+	saved := *e.synced
+	setters := map[string]func(){
+		"history_url":     func() { saved.HistoryURL = e.current.HistoryURL },
+		"trusted_proxies": func() { saved.TrustedProxies = e.current.TrustedProxies },
+		"read_access":     func() { saved.ReadAccess = e.current.ReadAccess },
+		"allowed_origins": func() { saved.AllowedOrigins = e.current.AllowedOrigins },
+	}
+	for _, node := range e.current.ListNodes() {
+		pending, err := e.listPendingFields(node)
+		if err != nil {
+			return err
+		}
+		for name := range pending {
+			delete(setters, name)
+		}
+	}
+	for _, setField := range setters {
+		setField()
+	}
+	return writeTOML(filepath.Join(e.directory, syncedTopologyName), &saved)
 }
 
 // saveTopology follows a change of the topology and of the bundles. An edit that is still pending stays so.

@@ -28,7 +28,7 @@ func loadHistoryURL(t *testing.T, directory string, index uint8) string {
 }
 
 func syncTopology(t *testing.T, directory string) []string {
-	descriptions, err := provision.SyncTopology(directory)
+	descriptions, err := provision.SyncTopology(directory, false)
 	require.NoError(t, err)
 	return descriptions
 }
@@ -39,12 +39,11 @@ func TestEditsOfTheTopologyReachTheBundles(t *testing.T) {
 	require.Empty(t, syncTopology(t, directory))
 	replaceText(t, producerPath, "", "# a week\nretention_blocks = 604800\n")
 	replaceText(t, topologyPath, "", "history_url = 'file:///first'\ntrusted_proxies = ['10.0.9.0/24']\n")
-	// Another command does not take the edits for applied.
 	deployment, err := provision.OpenDeployment(directory)
 	require.NoError(t, err)
 	_, err = deployment.AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.2.2"})
 	require.NoError(t, err)
-	require.Len(t, syncTopology(t, directory), 4)
+	require.Empty(t, syncTopology(t, directory), "the addition has copied them")
 	require.Equal(t, "file:///first", loadHistoryURL(t, directory, 2))
 	contents, err := os.ReadFile(producerPath)
 	require.NoError(t, err)
@@ -61,14 +60,33 @@ func TestEditsOfTheTopologyReachTheBundles(t *testing.T) {
 	require.Equal(t, "file:///second", loadHistoryURL(t, directory, 0))
 }
 
-func TestHistoryURLOfAnEarlierReleasesTopologyReachesTheProducersWithoutOne(t *testing.T) {
+func TestBundlesOfAnEarlierReleaseThatContradictTheTopologyAreRefused(t *testing.T) {
+	for _, edit := range [][2]string{{"", "history_url = 'file:///shared'\n"}, {"'private'", "'public'"}} {
+		directory := createDeployment(t)
+		producerPath := getConfigurationPath(directory, wire.Producer(0))
+		require.NoError(t, os.Remove(filepath.Join(directory, "topology.synced.toml")))
+		replaceText(t, filepath.Join(directory, provision.TopologyName), edit[0], edit[1])
+		replaceText(t, producerPath, "", "retention_blocks = 10\n")
+		_, err := openDeployment(t, directory).AddNode(wire.RoleVerifier, provision.Machine{Host: "10.0.2.2"})
+		require.NoError(t, err)
+		_, err = provision.SyncTopology(directory, false)
+		require.ErrorContains(t, err, "--keep-bundles")
+		_, err = provision.SyncBundle(producerPath)
+		require.Equal(t, edit[0] == "", err != nil, "only a retention without the storage prevents a start")
+
+		_, err = provision.SyncTopology(directory, true)
+		require.NoError(t, err)
+		require.Empty(t, syncTopology(t, directory))
+		require.Empty(t, loadHistoryURL(t, directory, 0))
+	}
+}
+
+func TestFieldThatOnlyABundleOfAnEarlierReleaseHasIsKept(t *testing.T) {
 	directory := createDeployment(t)
 	require.NoError(t, os.Remove(filepath.Join(directory, "topology.synced.toml")))
-	replaceText(t, filepath.Join(directory, provision.TopologyName), "", "history_url = 'file:///shared'\n")
 	replaceText(t, getConfigurationPath(directory, wire.Producer(0)), "", "history_url = 'file:///own'\n")
-	require.Len(t, syncTopology(t, directory), 2)
+	require.Empty(t, syncTopology(t, directory))
 	require.Equal(t, "file:///own", loadHistoryURL(t, directory, 0))
-	require.Equal(t, "file:///shared", loadHistoryURL(t, directory, 1))
 }
 
 func TestBundleInsideItsClusterDirectoryGetsTheEditsAtItsStart(t *testing.T) {
@@ -99,7 +117,7 @@ func TestEditOfTheTopologyWithoutAnEffectIsRefused(t *testing.T) {
 		topologyPath := filepath.Join(directory, provision.TopologyName)
 		replaceText(t, topologyPath, "", "history_url = 'file:///shared'\n")
 		replaceText(t, topologyPath, edit.original, edit.replacement)
-		_, err := provision.SyncTopology(directory)
+		_, err := provision.SyncTopology(directory, false)
 		require.ErrorContains(t, err, edit.expected)
 		require.Empty(t, loadHistoryURL(t, directory, 0))
 	}
@@ -112,4 +130,60 @@ func TestChangedHostIsAcceptedOnceTheBundlesHaveIt(t *testing.T) {
 		replaceText(t, getConfigurationPath(directory, node), "[fd00::3]:7000", "[fd00::4]:7000")
 	}
 	require.Empty(t, syncTopology(t, directory))
+}
+
+func readConfiguration(t *testing.T, directory string, node wire.NodeID) string {
+	contents, err := os.ReadFile(getConfigurationPath(directory, node))
+	require.NoError(t, err)
+	return string(contents)
+}
+
+func openDeployment(t *testing.T, directory string) *provision.Deployment {
+	deployment, err := provision.OpenDeployment(directory)
+	require.NoError(t, err)
+	return deployment
+}
+
+func TestRemovalOfTheLastLightGatewayIsNoPendingEdit(t *testing.T) {
+	directory := createDeployment(t)
+	node, err := openDeployment(t, directory).AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.2.2", IsLight: true})
+	require.NoError(t, err)
+	require.NoError(t, openDeployment(t, directory).RemoveNode(wire.RoleGateway, node.String()))
+	require.Empty(t, syncTopology(t, directory))
+}
+
+func TestAddedGatewayGetsTheLaterEdits(t *testing.T) {
+	for _, isAddedByEarlierRelease := range []bool{false, true} {
+		directory := createDeployment(t)
+		topologyPath, syncedPath := filepath.Join(directory, provision.TopologyName), filepath.Join(directory, "topology.synced.toml")
+		replaceText(t, topologyPath, "'private'", "'public'")
+		if isAddedByEarlierRelease {
+			syncTopology(t, directory)
+		}
+		synced, err := os.ReadFile(syncedPath)
+		require.NoError(t, err)
+		node, err := openDeployment(t, directory).AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.2.2"})
+		require.NoError(t, err)
+		if isAddedByEarlierRelease {
+			require.NoError(t, os.WriteFile(syncedPath, synced, 0o600))
+		}
+		replaceText(t, topologyPath, "'public'", "'private'")
+		syncTopology(t, directory)
+		require.Contains(t, readConfiguration(t, directory, node), "read_access = 'private'")
+		require.Contains(t, readConfiguration(t, directory, wire.Gateway(0)), "read_access = 'private'")
+	}
+}
+
+func TestSetAccessIsRecordedWhileAnotherEditIsPending(t *testing.T) {
+	directory := createDeployment(t)
+	topologyPath := filepath.Join(directory, provision.TopologyName)
+	replaceText(t, topologyPath, "", "history_url = 'file:///shared'\n")
+	deployment := openDeployment(t, directory)
+	deployment.Topology.ReadAccess = "public"
+	_, err := deployment.SetAccess(false)
+	require.NoError(t, err)
+	replaceText(t, topologyPath, "'public'", "'private'")
+	syncTopology(t, directory)
+	require.Contains(t, readConfiguration(t, directory, wire.Gateway(0)), "read_access = 'private'")
+	require.Equal(t, "file:///shared", loadHistoryURL(t, directory, 0))
 }

@@ -74,7 +74,12 @@ func (s *stream) restartFetch(now monotime.Time) {
 // leader last. It returns when it next has something to do.
 func (s *stream) fillGap(now monotime.Time) monotime.Time {
 	tree := s.replica.Tree()
-	s.catchUp.Step(now, tree, s.replica.GetReachableFinalHeight(), s.replica.View().Head())
+	head := s.replica.View().Head()
+	if s.id.Role == wire.RoleProducer {
+		// An embedded gateway reads its own producer's archive.
+		head = tree.Final()
+	}
+	s.catchUp.Step(now, tree, s.replica.GetReachableFinalHeight(), head)
 	target, isMissing := s.replica.GetMissing(s.failedRoundCount)
 	if !isMissing {
 		s.gapTarget, s.failedRoundCount = chain.Position{}, 0

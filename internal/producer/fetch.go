@@ -67,7 +67,12 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 		return
 	}
 	if m.rotation.Finality.FindNewFinal() == nil {
-		m.fetchers.catchUp.Step(now, m.tree, m.rotation.Finality.Final().Block, m.rotation.Head())
+		head := m.rotation.Head()
+		if head.Producer == m.index {
+			// What has become final without this producer is rarely its own solo chain.
+			head = m.tree.Final()
+		}
+		m.fetchers.catchUp.Step(now, m.tree, m.rotation.Finality.Final().Block, head)
 	}
 	for index := range m.genesis.Members().All() {
 		if index != m.index {

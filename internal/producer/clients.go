@@ -137,6 +137,7 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 			m.fetchFromGateway(now, from, probe.Tip)
 		}
 		if probe.Relay {
+			delete(m.clients.returnRoutes, from.Node)
 			m.relayClientProbe(now, from.Node, probe)
 		}
 	} else if probe.Relay && m.relayPeerProbe(now, from, probe) {

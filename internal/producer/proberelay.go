@@ -37,14 +37,15 @@ func (m *Machine) relayPeerProbe(now monotime.Time, from wire.Address, probe *wi
 	return true
 }
 
-// relayAnswer passes a peer's report or refusals to origin. Only those of the leader go to another peer, so none loops.
+// relayAnswer passes a peer's report or refusals to origin, on one route only: a gateway counts its refusals, and would
+// take a duplicate for the answer to another copy. Only those of the leader go to another peer, so none loops.
 func (m *Machine) relayAnswer(now monotime.Time, from wire.Address, origin wire.NodeID, answer wire.Message) {
-	m.environment.Send(wire.Address{Node: origin, Lane: wire.LaneClient}, answer)
+	to := wire.Address{Node: origin, Lane: wire.LaneClient}
 	route, isKnown := m.clients.returnRoutes[origin]
-	if !isKnown || route.peer == from || now-route.probedAt >= m.genesis.Scale(clientTimeout) {
-		return
+	if isKnown && route.peer != from && now-route.probedAt < m.genesis.Scale(clientTimeout) {
+		if leader, _ := m.rotation.GetLeader(now); from == getPeerAddress(leader) {
+			to = route.peer
+		}
 	}
-	if leader, _ := m.rotation.GetLeader(now); from == getPeerAddress(leader) {
-		m.environment.Send(route.peer, answer)
-	}
+	m.environment.Send(to, answer)
 }

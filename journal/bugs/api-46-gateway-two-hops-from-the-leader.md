@@ -9,6 +9,9 @@ A peer of an earlier release answers such a probe itself, which proves nothing, 
 
 **Test.** `TestGatewayTwoHopsFromTheLeaderPreconfirms` failed without the fix. The case was not repeated on real processes.
 
+**A wrong answer from the first version.** It sent each answer both to the client and back through the peer. A gateway counts the refusals of its copies, and took the duplicate for the answer to a
+copy that was still parked. In seed 4030005900, 1 of 1,500 with random link graphs, a payment was refused and then became final. An answer now takes one route: `TestRefusalOverTwoHopsArrivesOnce`.
+
 **Cost.** A map lookup for each relayed answer.
 
 ## The light gateway

@@ -2,8 +2,14 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // decodeLinkGraph returns the undirected graph that has a link for each bit of linkMask.
@@ -105,4 +111,27 @@ func TestGatewayTwoHopsFromTheLeaderPreconfirms(t *testing.T) {
 	healProducers()
 	healGateway()
 	s.end()
+}
+
+// The gateway's link to the relay next to the leader works only toward the gateway, so both routes reach it.
+func TestRefusalOverTwoHopsArrivesOnce(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength = 1000 })
+	leader, relay, distant := s.listByRole()
+	gateway, transfers := s.drawNode(s.gateways), s.newTransfers(s.newFundedWallet(), 2, 0)
+	s.cut(leader.toSet(), distant.toSet()|gateway.toSet(), false)
+	s.addLinkFault("one-way cut", linkFault{from: gateway.toSet(), to: relay.toSet(), lossPercent: 100})
+	s.advance(time.Second)
+	refusalCount := 0
+	s.network.observeMessage = func(_ *node, to wire.Address, message wire.Message) {
+		refusals, isRefusals := message.(*wire.Refusals)
+		if isRefusals && to.Node == gateway.id && slices.ContainsFunc(refusals.Refusals, func(refusal wire.Refusal) bool {
+			return refusal.Hash == transfers[1].Hash
+		}) {
+			refusalCount++
+		}
+	}
+	s.submit(gateway, chainview.GoalConfirmed, 100*millisecond, transfers[1])
+	s.advance(300 * millisecond)
+	require.Equal(t, 1, refusalCount)
 }

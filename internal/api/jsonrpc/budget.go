@@ -62,9 +62,13 @@ func (e *Error) withLimit(name string) *Error {
 // holdings are the amounts of one budget that the node, a client and one of its connections hold.
 type holdings struct{ total, client, connection int64 }
 
+func (b *Budget) getUnreserved() int64 { return b.limit - b.limit/4 }
+
+func (b *Budget) isInReserve() bool { return b.used.Load() > b.getUnreserved() }
+
 // checkGrant returns the refusal of amount, which held includes. An unused budget grants any amount.
 func (b *Budget) checkGrant(held holdings, amount int64) *Error {
-	unreserved := b.limit - b.limit/4
+	unreserved := b.getUnreserved()
 	hadSmallAmount := held.connection-amount <= b.smallAmount
 	switch {
 	case held.total == amount:

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bufio"
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -95,15 +96,35 @@ func (e *exchange) finishCall(mode flushMode) {
 		e.session.httpDone.Done()
 		return
 	}
-	response := frame{opCode: ws.OpText, response: e, length: e.measureResponse(), retainedBytes: e.messageBytes + len(e.calls)*callBytes}
-	// What acquire has not counted yet.
-	response.chargedBytes = response.getMemoryBytes() - int(e.largeResultBytes.Load())
-	e.session.conn.enqueue(response, mode)
+	e.session.conn.enqueue(e.buildResponseFrame(), mode)
 	for index := range e.calls {
 		if call := &e.calls[index]; call.subscription != nil {
 			call.subscription.start(call.hasFailed || call.request.id == "")
 		}
 	}
+}
+
+// buildResponseFrame takes an exchange whose calls have all finished.
+//
+// A frame normally keeps the exchange, which saves a copy. But the calls of a batch take more memory than short results,
+// and each connection may add one response to a budget that is used up. So near its limit such a response is copied.
+func (e *exchange) buildResponseFrame() frame {
+	response := frame{
+		opCode: ws.OpText, response: e, length: e.measureResponse(),
+		retainedBytes: e.messageBytes + len(e.calls)*callBytes,
+	}
+	isShort := e.isBatch && response.length > 0 && response.length < response.retainedBytes
+	if isShort && e.session.server.responseBytes.isInReserve() {
+		payload := bytes.NewBuffer(make([]byte, 0, response.length))
+		_ = writeBuffered(payload, e.writeResponse) // It appends to memory.
+		e.release()
+		response = newFrame(ws.OpText, payload.Bytes())
+		response.chargedBytes = response.getMemoryBytes()
+		return response
+	}
+	// What acquire has not counted yet.
+	response.chargedBytes = response.getMemoryBytes() - int(e.largeResultBytes.Load())
+	return response
 }
 
 // release returns the byte budgets and the result buffers once the response is written or dropped.

@@ -99,9 +99,12 @@ func (m *Machine) observeSendQueue(now monotime.Time, window *flow.Window, peer 
 // getBatchRoom returns the room for the next batch.
 //
 // Large payments get half of the window, and wait while the log is full, so that they do not delay the preconfirmations
-// of the small ones.
+// of the small ones. But those alone may keep the log full, so it always has room for one large payment at a time.
 func (m *Machine) getBatchRoom(now monotime.Time) sequencer.Room {
 	room := sequencer.Room{SmallBytes: math.MaxInt, LargeBytes: m.log.GetRoom(now)}
+	if !m.sequencer.HasLargeBatchAfter(m.log.GetAckedSequence()) {
+		room.LargeBytes = max(room.LargeBytes, 1)
+	}
 	if m.rotation.Role() != rotation.RoleLeader {
 		return room
 	}

@@ -167,6 +167,9 @@ func (c *Client) GetRoom(now monotime.Time) int {
 	return w.window.GetLowPriorityRoom(now)
 }
 
+// GetAckedSequence returns the sequence number up to which a majority of the brokers has acknowledged the entries.
+func (c *Client) GetAckedSequence() uint64 { return c.writer.quorumSequence }
+
 // IsLate reports whether the log answers, but too slowly for preconfirmations.
 func (c *Client) IsLate(now monotime.Time) bool { return !c.IsPreconfirming(now) && !c.isLogDown(now) }
 

@@ -76,6 +76,8 @@ type Sequencer struct {
 	refused    []Refused
 	// dequeued is the result of TakeDequeued, and reported that of TakeParkingReport.
 	dequeued, reported []*Request
+	// largeSequence is the sequence number of the newest batch with a large payment.
+	largeSequence uint64
 	block              openBlock
 	// drafts are in the order of execution.
 	drafts []*draft
@@ -215,6 +217,11 @@ func (s *Sequencer) HasLargeRequests() bool {
 	return s.inbox.large.peek() != nil || s.inbox.resumedLarge.peek() != nil
 }
 
+// HasLargeBatchAfter reports whether a batch or a draft after sequence may have a large payment.
+func (s *Sequencer) HasLargeBatchAfter(sequence uint64) bool {
+	return sequence < s.largeSequence && s.largeSequence <= s.chain.Head().Sequence+uint64(len(s.drafts))
+}
+
 // Room is what the links have room for. A batch takes no further small payment once those have SmallBytes, and no further
 // large one once those have LargeBytes.
 type Room struct{ SmallBytes, LargeBytes int }
@@ -289,6 +296,9 @@ func (s *Sequencer) ExecuteBatch(now monotime.Time, room Room) (paymentCount int
 			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
 			batchBytes += chain.HashPrefixBytes
 			*room.getBytes(request) -= recordBytes
+			if request.isLarge() {
+				s.largeSequence = s.chain.Head().Sequence + uint64(len(s.drafts)) + 1
+			}
 			if len(s.payments) == 0 || s.payments[len(s.payments)-1].Origin != request.Payment.Origin {
 				batchBytes += chain.RunBytes
 			}

@@ -53,6 +53,25 @@ func TestLargeBurstOnLimitedLinksDelaysNoSmallPayment(t *testing.T) {
 	s.end()
 }
 
+// The small payments keep so many bytes in transit that the log's window never has room.
+func TestLogThatBecomesSlowStarvesNoLargePayment(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		*parameters = newCongestionSettings(defaultProducerCount, 100, 30, 3900)
+		parameters.linkBytesPerSecond, parameters.turnLength = 0, 100
+	})
+	s.advance(2 * time.Second)
+	s.addLinkFault("delay", linkFault{from: s.gateways, to: s.brokers, isTwoWay: true, delay: 50 * millisecond})
+	s.advance(time.Second)
+	for range 4 {
+		burst := s.submitLargeBurst(s.drawNode(s.gateways), 2)
+		s.advance(3 * time.Second)
+		for _, p := range burst {
+			require.True(t, p.isFinal(), "large payment %s", p)
+		}
+	}
+}
+
 func TestSoloChainMergesAtTheRateOfItsLink(t *testing.T) {
 	t.Parallel()
 	const outage = 10 * time.Second

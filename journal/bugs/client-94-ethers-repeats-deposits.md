@@ -27,3 +27,5 @@
 **Tests.** `TestDefaultListenersGetEachDepositOnce` runs both libraries with their defaults behind nginx, HAProxy and a plain proxy, and fails without the filter methods. `TestFilterDeliversEachLogOnceOnAnyNode`, `TestFilterLosesNoLogToAFailure`, `TestAbandonedPollLosesNoLog` and `TestFilterCursorIsTheNewestOfAQuorumThatHasOne` cover the parts.
 
 **Cost.** Each poll makes two small requests to every producer, or three with logs, and needs a quorum. A producer holds up to about 40 MB of cursors. Until a majority of the producers is upgraded, `eth_newFilter` gives -32601 as before.
+
+**Later.** A tester found five faults in this design, client-120 to client-124. Their files say what has changed: the cursors are on disk, every poll needs the confirmation, and a failed write refuses the poll.

@@ -14,9 +14,6 @@ import (
 // noRequestTag is the ID with which a light gateway of an earlier release forwards every call.
 const noRequestTag = 1
 
-// BalancerTagBit is set in the request tag of a call that a load balancer repeats if its answer is lost.
-const BalancerTagBit = 1 << 63
-
 // GetRequestTag returns a number that is equal on every node for all attempts that a load balancer or a light gateway
 // makes at this call, and differs for other calls. It is 0 if the attempts cannot be recognized.
 func (c *Call) GetRequestTag() uint64 {
@@ -39,7 +36,7 @@ func (c *Call) GetRequestTag() uint64 {
 	binary.BigEndian.PutUint64(numbers[:], math.Float64bits(proxy.startSeconds))
 	binary.BigEndian.PutUint64(numbers[8:], uint64(c.index))
 	hash := sha256.Sum256(slices.Concat(numbers[:], proxy.requestID, []byte(c.request.id)))
-	return binary.BigEndian.Uint64(hash[:]) | BalancerTagBit
+	return binary.BigEndian.Uint64(hash[:]) | 1<<63
 }
 
 // IsAbandoned reports whether the client has closed its connection, as it does after a timeout.
@@ -57,8 +54,11 @@ func (c *Call) OnDelivery(confirm func()) {
 	}
 }
 
-// runDeliveryHooks takes an exchange whose calls have all finished.
+// runDeliveryHooks takes an exchange whose calls have all finished. A client discards a response with status 503.
 func (e *exchange) runDeliveryHooks() {
+	if e.needsFailover() {
+		return
+	}
 	for index := range e.calls {
 		call := &e.calls[index]
 		if call.confirmDelivery != nil && !call.hasFailed && !call.IsAbandoned() {

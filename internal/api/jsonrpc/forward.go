@@ -212,7 +212,7 @@ func (c *Call) getForwardedToken() string {
 // appendRequest appends the call as a request of its own, with its condition.
 func (c *Call) appendRequest(buffer []byte) []byte {
 	// The method is a registered one, so its name needs no escape.
-	buffer = strconv.AppendUint(append(buffer, `{"jsonrpc":"2.0","id":`...), cmp.Or(c.GetRequestTag(), rand.Uint64()&^BalancerTagBit), 10)
+	buffer = strconv.AppendUint(append(buffer, `{"jsonrpc":"2.0","id":`...), cmp.Or(c.GetRequestTag(), rand.Uint64()), 10)
 	buffer = append(buffer, `,"method":"`...)
 	buffer = append(append(buffer, c.request.method...), '"')
 	params := c.request.params

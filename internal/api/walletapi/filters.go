@@ -26,7 +26,7 @@ import (
 //
 //  1. reads the cursor,
 //  2. encodes the logs of the final blocks from there on, and reserves room for them,
-//  3. advances the cursor, unless its client has left, and answers with the logs whatever then fails,
+//  3. advances the cursor, unless its client has left,
 //  4. confirms them to the producers, as the client's own node writes the response.
 //
 // The next poll gets the same blocks again if that confirmation is missing, or if it is a load balancer's next attempt
@@ -164,8 +164,11 @@ func (f filterAPI) getFilterChanges(call *jsonrpc.Call) ([]byte, error) {
 	tag := call.GetRequestTag()
 	for deadline := time.Now().Add(confirmationWait); err == nil; cursor, err = f.readCursor(call, id) {
 		isRetry, isConfirmed := tag != 0 && cursor.RequestTag == tag, cursor.ConfirmedBlock >= cursor.LastLogBlock
-		if isRetry || !isConfirmed && time.Now().After(deadline) {
-			return f.repeatPoll(call, filter, cursor)
+		if isRetry {
+			return f.repeatPoll(call, filter, cursor.PreviousBlock, cursor.NextBlock-1)
+		}
+		if !isConfirmed && time.Now().After(deadline) {
+			return f.repeatPoll(call, filter, max(cursor.PreviousBlock, cursor.ConfirmedBlock+1), cursor.NextBlock-1)
 		}
 		if isConfirmed {
 			break
@@ -175,12 +178,12 @@ func (f filterAPI) getFilterChanges(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := f.getHeldView()
-	logs, last, err := f.readLeadingLogs(call, filter, view, cursor.NextBlock, min(id.LastBlock, view.Final.Block))
-	if err != nil || last < cursor.NextBlock {
+	// A confirmation may have reached producers that its poll's cursor has not.
+	view, first := f.getHeldView(), max(cursor.NextBlock, cursor.ConfirmedBlock+1)
+	logs, last, err := f.readLeadingLogs(call, filter, view, first, min(id.LastBlock, view.Final.Block))
+	if err != nil || last < first {
 		return logs, err
 	}
-	// The turn is taken first, because nothing may fail after the cursor has advanced.
 	release, err := waitForTurn(call.Context(), f.filterCalls, call)
 	if err != nil {
 		return nil, err
@@ -192,13 +195,11 @@ func (f filterAPI) getFilterChanges(call *jsonrpc.Call) ([]byte, error) {
 	if call.IsAbandoned() {
 		return nil, errAbandonedPoll
 	}
-	advanced := chainview.FilterCursor{NextBlock: last + 1, PreviousBlock: cursor.NextBlock, RequestTag: tag}
-	// A balancer's retry is exact, whereas a confirmation can be lost with its node.
-	if tag&jsonrpc.BalancerTagBit == 0 {
-		advanced.LastLogBlock = findLastLogBlock(logs)
+	advanced := chainview.FilterCursor{NextBlock: last + 1, PreviousBlock: first, RequestTag: tag, LastLogBlock: findLastLogBlock(logs)}
+	// After an error, a producer has the old cursor or an unconfirmed one. The next poll returns the logs with either.
+	if _, err := f.cursors.MergeFilterCursor(call.Context(), id.Key, advanced); err != nil && advanced.LastLogBlock > 0 {
+		return nil, err
 	}
-	// After an error some producers may have the cursor, so a refusal could lose the logs.
-	_, _ = f.cursors.MergeFilterCursor(call.Context(), id.Key, advanced)
 	return logs, nil
 }
 
@@ -216,9 +217,9 @@ func (f filterAPI) readLeadingLogs(
 	}
 }
 
-// repeatPoll returns the logs of the poll that has advanced cursor.
-func (f filterAPI) repeatPoll(call *jsonrpc.Call, filter *logFilter, cursor chainview.FilterCursor) ([]byte, error) {
-	view, last := f.getHeldView(), cursor.NextBlock-1
+// repeatPoll returns the logs of the blocks from first to last, which an earlier poll has read.
+func (f filterAPI) repeatPoll(call *jsonrpc.Call, filter *logFilter, first, last uint64) ([]byte, error) {
+	view := f.getHeldView()
 	if view.Final.Block < last {
 		var err error
 		if view, err = f.waitForBarrier(call); err != nil {
@@ -230,7 +231,7 @@ func (f filterAPI) repeatPoll(call *jsonrpc.Call, filter *logFilter, cursor chai
 	}
 	// The first attempt has read these blocks, but a node with another view may need several queries.
 	all := []byte("[")
-	for first := cursor.PreviousBlock; first <= last; {
+	for first <= last {
 		logs, end, err := f.readLeadingLogs(call, filter, view, first, last)
 		if err != nil {
 			return nil, err
@@ -273,6 +274,17 @@ func withConfirmation(cursors chainview.FilterCursors, poll jsonrpc.Handler) jso
 			call.OnDelivery(func() { go confirmLogs(cursors, id.Key, block) })
 		}
 		return logs, err
+	}
+}
+
+// withQuorumCheck refuses a poll on a light gateway that could not confirm it, although its replica may reach the producers.
+func withQuorumCheck(cursors chainview.FilterCursors, forward jsonrpc.Handler) jsonrpc.Handler {
+	return func(call *jsonrpc.Call) ([]byte, error) {
+		_, err := cursors.MergeFilterCursor(call.Context(), chainview.FilterKey{}, chainview.FilterCursor{})
+		if errors.Is(err, chainview.ErrUnavailable) {
+			return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "%v", err)
+		}
+		return forward(call)
 	}
 }
 

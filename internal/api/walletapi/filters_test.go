@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -13,11 +14,13 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // testCursors is the table of one producer.
@@ -46,6 +49,13 @@ func (c *testCursors) MergeFilterCursor(
 	return held, err
 }
 
+func openCursorTable(t *testing.T) *archiveserver.FilterCursorTable {
+	table, err := archiveserver.OpenFilterCursorTable(filepath.Join(t.TempDir(), "filters"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, table.Close()) })
+	return table
+}
+
 // filterTest has two API servers on one chain.
 type filterTest struct {
 	*testNode
@@ -55,17 +65,21 @@ type filterTest struct {
 
 func startFilterTest(t *testing.T) *filterTest {
 	f := &filterTest{testNode: startVersion2Node(t)}
-	f.cursors.table.Store(archiveserver.NewFilterCursorTable())
+	f.cursors.table.Store(openCursorTable(t))
 	for index := range f.addresses {
 		server := jsonrpc.NewServer(jsonrpc.Options{})
 		Register(server, f.testNode, Options{FilterCursors: &f.cursors})
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		go func() { _ = server.Serve(socket.Listener{Listener: listener}) }()
-		t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
-		f.addresses[index] = listener.Addr().String()
+		f.addresses[index] = serveOnLoopback(t, server)
 	}
 	return f
+}
+
+func serveOnLoopback(t *testing.T, server *jsonrpc.Server) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(socket.Listener{Listener: listener}) }()
+	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
+	return listener.Addr().String()
 }
 
 // connect returns a new client, whose first call has the ID 1. With a start, it is a load balancer that retries.
@@ -127,7 +141,7 @@ func TestFilterDeliversEachLogOnceOnAnyNode(t *testing.T) {
 		requireError(t, f.connect(0, "").Call(nil, methodGetFilterChanges, absent), jsonrpc.CodeInvalidInput, "filter not found")
 	}
 	// A filter whose cursor is lost must not start again.
-	f.cursors.table.Store(archiveserver.NewFilterCursorTable())
+	f.cursors.table.Store(openCursorTable(t))
 	requireError(t, f.connect(0, "").Call(nil, methodGetFilterChanges, other), jsonrpc.CodeInvalidInput, "filter not found")
 }
 
@@ -140,12 +154,56 @@ func TestFilterLosesNoLogToAFailure(t *testing.T) {
 	f.addBlocks(1)
 	requireError(t, f.connect(0, "").Call(nil, methodGetFilterChanges, id), jsonrpc.CodeUnavailable, "unavailable")
 	f.cursors.failure.Store(nil)
-	f.cursors.isAnswerLost.Store(true)
 	f.requirePoll(f.connect(0, "1000.001"), id, 1)
 
 	f.addBlocks(1)
 	f.requirePoll(f.connect(1, "1000.001"), id, 1)
 	f.requirePoll(f.connect(1, "1000.002"), id, 2)
+}
+
+func TestPollWhoseCursorIsNotStoredDeliversItsLogsOnce(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		f := startFilterTest(t)
+		id := f.install(map[string]any{})
+		f.addBlocks(1)
+		f.cursors.isAnswerLost.Store(isStored)
+		f.cursors.beforeMerge.Store(new(func(offer chainview.FilterCursor) {
+			if !isStored && offer.PreviousBlock > 0 {
+				f.cursors.failure.Store(&chainview.ErrUnavailable)
+			}
+		}))
+		// The balancer's retries of this request fail too.
+		require.Error(t, f.connect(0, "1000.001").Call(nil, methodGetFilterChanges, id))
+		f.cursors.beforeMerge.Store(nil)
+		f.cursors.failure.Store(nil)
+		f.cursors.isAnswerLost.Store(false)
+		f.requirePoll(f.connect(1, "1004.001"), id, 1)
+		f.requirePoll(f.connect(1, "1008.001"), id)
+	}
+}
+
+func TestLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T) {
+	f := startFilterTest(t)
+	id := f.install(map[string]any{})
+	f.addBlocks(1)
+	var lightCursors testCursors
+	lightCursors.table.Store(f.cursors.table.Load())
+	lightCursors.failure.Store(&chainview.ErrUnavailable)
+	server := jsonrpc.NewServer(jsonrpc.Options{})
+	server.Handle(methodGetFilterChanges, access.RuleAddress, withQuorumCheck(&lightCursors, func(*jsonrpc.Call) ([]byte, error) {
+		return []byte(emptyList), nil
+	}))
+	f.addresses[1] = serveOnLoopback(t, server)
+	requireError(t, f.connect(1, "").Call(nil, methodGetFilterChanges, id), jsonrpc.CodeUnavailable, "unavailable")
+	lightCursors.failure.Store(nil)
+	f.requirePoll(f.connect(1, ""), id)
+}
+
+// ethers never repeats eth_newFilter, and reports no error of it.
+func TestKnownIssueStaleGatewayInstallsNoFilter(t *testing.T) {
+	f := startFilterTest(t)
+	f.SetFreshness(chainview.Freshness{})
+	knownbug.ExpectFailure(t, "client-120", func() error { return f.connect(0, "").Call(nil, "eth_newFilter", struct{}{}) })
 }
 
 // A node that was paused finds that its client has timed out, before or after it has advanced the cursor.

@@ -34,7 +34,7 @@ func ForwardToReplicas(
 	server.WithholdPreconfirmationsWhile(func() bool { return !backend.GetFreshness().Preconfirming })
 	filter := preconfirmationFilter{backend}
 	server.WrapForwarded(methodGetFilterChanges, func(forward jsonrpc.Handler) jsonrpc.Handler {
-		return withConfirmation(cursors, forward)
+		return withConfirmation(cursors, withQuorumCheck(cursors, forward))
 	})
 	server.WrapForwarded("zanzibar_getTransactionStatus", filter.wrapStatus)
 	server.WrapForwarded("zanzibar_getPreconfirmation", func(forward jsonrpc.Handler) jsonrpc.Handler {

@@ -24,7 +24,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
-	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 )
 
 const (
@@ -50,7 +49,7 @@ func startUnreadTest(t *testing.T) *unreadTest {
 	limits.MaxBufferedRequestBytes = 2 * unreadBudgetBytes
 	server := jsonrpc.NewServer(jsonrpc.Options{Limits: limits, Registerer: u.registry})
 	cursors := new(testCursors)
-	cursors.table.Store(archiveserver.NewFilterCursorTable())
+	cursors.table.Store(openCursorTable(t))
 	Register(server, u, Options{FilterCursors: cursors})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -39,7 +39,7 @@ func (b *backend) MergeFilterCursor(
 }
 
 // mergeAtQuorum calls merge for all members, and returns the newest cursor once a quorum has one. A producer that
-// has restarted has none, and may have been the only one that two quorums share. So with fewer it waits for all.
+// has lost its disk has none, and may have been the only one that two quorums share. So with fewer it waits for all.
 func mergeAtQuorum(
 	ctx context.Context, members membership.Configuration,
 	merge func(context.Context, wire.NodeID) (chainview.FilterCursor, error),

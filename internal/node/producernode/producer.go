@@ -147,7 +147,6 @@ func Start(p *shell.Process) error {
 	p.Monitor.Admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
 	p.Drains, p.AfterDrains = append(p.Drains, s.resign), s.follower.ArchiveTailCertificates
 	handler := archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, snapshots), s.FindUnresolvedPayment)
-	s.follower.FilterCursors = archiveserver.NewFilterCursorTable()
 	if err := p.ServeMesh(s.mesh, s.follower.FilterCursors.AddHandler(handler)); err != nil {
 		return err
 	}
@@ -188,6 +187,10 @@ func (s *sealer) restore() error {
 		return err
 	}
 	s.Closers = append(s.Closers, s.archive.Close)
+	if s.follower.FilterCursors, err = archiveserver.OpenFilterCursorTable(directory.FiltersPath()); err != nil {
+		return err
+	}
+	s.Closers = append(s.Closers, s.follower.FilterCursors.Close)
 	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{
 		Logger: s.Logger, CanSkipUnreadable: s.canSkipUnreadableEntries,
 	})

@@ -7,8 +7,7 @@ import (
 )
 
 // Consecutive polls of a filter of eth_newFilter reach different gateways, which have no links to each other. So the
-// producers keep each filter's position in memory. A gateway reads and writes it at a quorum, and each poll writes it
-// to all, so it outlasts the restart of any minority between two polls.
+// producers keep each filter's position. A gateway reads and writes it at a quorum, and each poll writes it to all.
 
 // ErrNoFilterCursors means that the producers run a release that keeps no cursors.
 var ErrNoFilterCursors = errors.New("the producers keep no filters")
@@ -25,7 +24,7 @@ type FilterCursor struct {
 	NextBlock uint64
 	// The newest poll had the tag RequestTag, and delivered the blocks from PreviousBlock up to NextBlock.
 	PreviousBlock, RequestTag uint64
-	// LastLogBlock is the block of that poll's last log if that needs a confirmation, or else 0. ConfirmedBlock is that
+	// LastLogBlock is the block of that poll's last log, or 0 if it had none. ConfirmedBlock is that
 	// of the newest log that a node has sent to a client that was still connected.
 	LastLogBlock, ConfirmedBlock uint64
 }

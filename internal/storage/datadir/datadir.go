@@ -160,6 +160,9 @@ func (d *Directory) ConfigChangesPath() string { return filepath.Join(d.path, "c
 // FinalityPath returns the file that holds a broker's finality certificates.
 func (d *Directory) FinalityPath() string { return filepath.Join(d.path, "finality.slots") }
 
+// FiltersPath returns the file that holds a producer's cursors of the filters of eth_newFilter.
+func (d *Directory) FiltersPath() string { return filepath.Join(d.path, "filters.slots") }
+
 // StatePath returns the directory of a gateway's copy of the final state.
 func (d *Directory) StatePath() string { return filepath.Join(d.path, stateName) }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/filterfile"
 )
 
 const (
@@ -27,18 +28,32 @@ var errTooManyFilters = fmt.Errorf("%w: %d filters are in use", chainview.ErrUna
 type filterEntry struct {
 	cursor chainview.FilterCursor
 	usedAt time.Time
+	// slotIndex is the entry's position in the file.
+	slotIndex int
 }
 
 // FilterCursorTable holds one producer's cursors. It is safe for concurrent use.
 type FilterCursorTable struct {
 	mutex   sync.Mutex
 	entries lru.BasicLRU[chainview.FilterKey, filterEntry]
+	file    *filterfile.File
 }
 
-// NewFilterCursorTable returns an empty table.
-func NewFilterCursorTable() *FilterCursorTable {
-	return &FilterCursorTable{entries: lru.NewBasicLRU[chainview.FilterKey, filterEntry](MaxFilterCount)}
+// OpenFilterCursorTable returns the table that is stored at path, or else an empty one.
+func OpenFilterCursorTable(path string) (*FilterCursorTable, error) {
+	file, records, err := filterfile.Open(path, MaxFilterCount)
+	if err != nil {
+		return nil, err
+	}
+	t := &FilterCursorTable{entries: lru.NewBasicLRU[chainview.FilterKey, filterEntry](MaxFilterCount), file: file}
+	for slotIndex, record := range records {
+		t.entries.Add(record.Key, filterEntry{cursor: record.Cursor, usedAt: time.Now(), slotIndex: slotIndex})
+	}
+	return t, nil
 }
+
+// Close closes the table's file.
+func (t *FilterCursorTable) Close() error { return t.file.Close() }
 
 // Merge keeps the newer of the offered cursor and the held one, and returns it.
 func (t *FilterCursorTable) Merge(offer archiveapi.FilterCursorOffer) (chainview.FilterCursor, error) {
@@ -48,14 +63,23 @@ func (t *FilterCursorTable) Merge(offer archiveapi.FilterCursorOffer) (chainview
 	if !isHeld && (offer.Cursor.NextBlock == 0 || offer.Cursor.NextBlock == chainview.UninstalledFilterBlock) {
 		return entry.cursor, nil
 	}
-	if !isHeld && t.entries.Len() == MaxFilterCount {
+	if !isHeld {
+		entry.slotIndex = t.entries.Len()
+	}
+	if entry.slotIndex == MaxFilterCount {
 		_, oldest, _ := t.entries.GetOldest()
 		if time.Since(oldest.usedAt) < minFilterIdleTime {
 			return entry.cursor, errTooManyFilters
 		}
+		entry.slotIndex = oldest.slotIndex
 	}
-	entry.cursor = entry.cursor.Merge(offer.Cursor)
-	entry.usedAt = time.Now()
+	merged := entry.cursor.Merge(offer.Cursor)
+	if merged != entry.cursor {
+		if err := t.file.Write(entry.slotIndex, filterfile.Record{Key: offer.Key, Cursor: merged}); err != nil {
+			return entry.cursor, fmt.Errorf("%w: %w", chainview.ErrUnavailable, err)
+		}
+	}
+	entry.cursor, entry.usedAt = merged, time.Now()
 	t.entries.Add(offer.Key, entry)
 	return entry.cursor, nil
 }

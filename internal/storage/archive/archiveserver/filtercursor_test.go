@@ -2,6 +2,9 @@ package archiveserver
 
 import (
 	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,9 +15,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
-func TestFloodOfFiltersEndsOnlyIdleOnes(t *testing.T) {
+func TestFiltersOutlastAFloodAndARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table := NewFilterCursorTable()
+		path := filepath.Join(t.TempDir(), "filters")
+		table, err := OpenFilterCursorTable(path)
+		require.NoError(t, err)
 		merge := func(number int, nextBlock uint64) (uint64, error) {
 			offer := archiveapi.FilterCursorOffer{Cursor: chainview.FilterCursor{NextBlock: nextBlock}}
 			binary.BigEndian.PutUint64(offer.Key[:], uint64(number))
@@ -29,7 +34,7 @@ func TestFloodOfFiltersEndsOnlyIdleOnes(t *testing.T) {
 		for number := range MaxFilterCount {
 			_, _ = merge(number, 5)
 		}
-		_, err := merge(MaxFilterCount, 5)
+		_, err = merge(MaxFilterCount, 5)
 		require.ErrorIs(t, err, chainview.ErrUnavailable)
 
 		time.Sleep(minFilterIdleTime)
@@ -37,5 +42,24 @@ func TestFloodOfFiltersEndsOnlyIdleOnes(t *testing.T) {
 		requireMerge(MaxFilterCount, 5, 5)
 		requireMerge(0, 0, 5)
 		requireMerge(1, 0, 0)
+		requireMerge(2, 7, 7)
+
+		// The process is killed, and the record of filter 0 is corrupt.
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{0xff}, 20)
+		require.NoError(t, errors.Join(err, file.Close()))
+		for range 2 {
+			killed := table
+			table, err = OpenFilterCursorTable(path)
+			require.NoError(t, errors.Join(err, killed.Close()))
+			requireMerge(0, 0, 0)
+			requireMerge(1, 0, 0)
+			requireMerge(2, 0, 7)
+			requireMerge(MaxFilterCount, 0, 5)
+			requireMerge(MaxFilterCount+1, 9, 9)
+			requireMerge(MaxFilterCount-1, 0, 5)
+		}
+		require.NoError(t, table.Close())
 	})
 }

@@ -191,7 +191,7 @@ func TestLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T) {
 	lightCursors.failure.Store(&chainview.ErrUnavailable)
 	server := jsonrpc.NewServer(jsonrpc.Options{})
 	server.Handle(methodGetFilterChanges, access.RuleAddress, withQuorumCheck(&lightCursors, func(*jsonrpc.Call) ([]byte, error) {
-		return []byte(emptyList), nil
+		return emptyList, nil
 	}))
 	f.addresses[1] = serveOnLoopback(t, server)
 	requireError(t, f.connect(1, "").Call(nil, methodGetFilterChanges, id), jsonrpc.CodeUnavailable, "unavailable")

@@ -78,7 +78,7 @@ type Sequencer struct {
 	dequeued, reported []*Request
 	// largeSequence is the sequence number of the newest batch with a large payment.
 	largeSequence uint64
-	block              openBlock
+	block         openBlock
 	// drafts are in the order of execution.
 	drafts []*draft
 	// checkpoints are in the order of arrival.

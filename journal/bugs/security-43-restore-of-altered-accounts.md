@@ -12,6 +12,6 @@
 
 **Cost.** A restore needs the memory of a ledger, and hashes every account.
 
-**Second fix.** The state root covers neither the rejection notices of a snapshot nor the length of its list of changes. The first guess was that this needs a new block format. But the uploader can sign the SHA-256 of the whole snapshot, and a seal names its protocol version. So an unsigned snapshot is refused once it or the newest stored block has version 3, which no release without that signature can run. The scrub replaces an unsigned one. `verify --history-url` now also compares the stored snapshots' accounts, seals and changes with its replay. See `TestRestoreTakesNoForgedNoticeFromTheStorage`, `TestUnsignedSnapshotIsReplacedByASignedOne` and `TestSnapshotMustHaveTheSealAndAllChangesOfTheChain`.
+**Second fix.** The state root covers neither the rejection notices of a snapshot nor the length of its list of changes. The first guess was that this needs a new block format. But the uploader can sign the SHA-256 of the whole snapshot, and a seal names its protocol version. So an unsigned snapshot is refused if its block has version 3, which no release without that signature can run. The scrub replaces an unsigned one. `verify --history-url` now also compares the stored snapshots' accounts, seals and changes with its replay. See `TestRestoreTakesNoForgedNoticeFromTheStorage`, `TestUnsignedSnapshotIsReplacedByASignedOne` and `TestSnapshotMustHaveTheSealAndAllChangesOfTheChain`.
 
-**What remains.** Before version 3 is active, an unsigned snapshot may be df36867a's, and has to be accepted: `TestKnownIssueForgedNoticeIsRestoredBeforeProtocolVersion3`. The same holds for a writer who also deletes the newest blocks back to the activation, and for the notices of a backup file and of the opening balances, which have no signature.
+**What remains.** Before version 3 is active, an unsigned snapshot may be df36867a's, and has to be accepted: `TestKnownIssueForgedNoticeIsRestoredBeforeProtocolVersion3`. The same holds later for a state from before the activation, if the signed ones are deleted ([loss-76](loss-76-activation-discards-unsigned-snapshots.md)), and for the notices of a backup file and of the opening balances, which have no signature.

@@ -91,6 +91,10 @@ type coldHistory struct {
 	// isRecordSaved and recheckedAt belong to repairMissingBlocks.
 	isRecordSaved bool
 	recheckedAt   time.Time
+	// outdated holds the blocks whose object is larger at the previous URL, and so may have more proofs there.
+	// comparedHeight, up to which that was checked since the start, belongs to scrubListing.
+	outdated       blockSet
+	comparedHeight uint64
 	// previousStorages are those of the earlier URLs, newest first. They are only read.
 	previousStorages []*coldstore.Store
 

@@ -292,7 +292,7 @@ func (c *coldHistory) listObtainableBlocks(ctx context.Context, inventories []*a
 	retained := history.Coverage{{First: c.getRetentionFloor(), Last: c.state.Height.Load()}}
 	missing := retained.Subtract(obtainable.Merge(c.blocks.GetCoverage()))
 	for _, gap := range missing {
-		stored, err := listStoredBlocks(ctx, c.storage, gap)
+		stored, err := c.storage.ListAllBlocks(ctx, gap)
 		if err != nil {
 			return obtainable.Merge(missing)
 		}
@@ -301,26 +301,9 @@ func (c *coldHistory) listObtainableBlocks(ctx context.Context, inventories []*a
 	return obtainable
 }
 
-// listStoredBlocks returns those of blocks that have an object.
-func listStoredBlocks(
-	ctx context.Context, storage *coldstore.Store, blocks history.Range,
-) (stored history.Coverage, _ error) {
-	for next := blocks.First; next <= blocks.Last; {
-		listed, err := storage.ListBlocks(ctx, next, maxListedBlocks)
-		if err != nil {
-			return nil, err
-		} else if len(listed) == 0 {
-			break
-		}
-		stored = stored.Merge(listed)
-		next = listed.GetHeight() + 1
-	}
-	return stored.Intersect(history.Coverage{blocks}), nil
-}
-
 // indexGap returns the blocks of gap whose object is absent or corrupt. It adds to unlinked.
 func (c *coldHistory) indexGap(ctx context.Context, gap history.Range) (missing history.Coverage, _ error) {
-	stored, err := listStoredBlocks(ctx, c.storage, gap)
+	stored, err := c.storage.ListAllBlocks(ctx, gap)
 	if err != nil {
 		return nil, err
 	}

@@ -355,3 +355,38 @@ func TestProducersThatNeverMetCompleteTheFinalityCertificateOfAnObject(t *testin
 		require.Equal(t, index == 2, readStoredProofs(t, producer, 3).Finality.IsComplete())
 	}
 }
+
+func TestChangedURLArchivesNoExpiredBlockAgainWithoutItsCertificates(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	producer := startWithExpiredBlocks(t, final, newFaultyBucket(t).newScrubbingOptions(t, final, 5)).waitUntilOffloaded()
+	producer.waitForRecordedFloor(21)
+	archivetest.WaitUntil(t, func() bool { return producer.cold.getProgress().Indexed.Covers(1, 20) })
+	producer.stop()
+	options := newFaultyBucket(t).newScrubbingOptions(t, final, 5)
+	options.Directory = producer.options.Directory
+	stored := StoredEntries{Final: final.Blocks[30].SealEntry().Position()}
+	for _, block := range final.Blocks[1:] {
+		stored.Entries = append(stored.Entries, block.Entries...)
+	}
+	producer = restoreProducer(t, final, options, stored)
+	require.Empty(t, producer.mu.blocks)
+	producer.run().waitUntilStorageHas(20)
+	require.NotNil(t, readStoredProofs(t, producer, findCertifiedBlock(final)).Certificates.Attached)
+}
+
+func TestProofsThatFollowedTheOperatorsCopyReachTheNewURL(t *testing.T) {
+	t.Parallel()
+	final, next := archivetest.NewChain(t, 30), uploadChain(t, omitCertificates(archivetest.NewChain(t, 30)), true)
+	producer := startWithExpiredBlocks(t, final, newFaultyBucket(t).newScrubbingOptions(t, final, 5)).waitUntilOffloaded()
+	producer.waitForRecordedFloor(21)
+	archivetest.WaitUntil(t, func() bool { return producer.cold.getProgress().Indexed.Covers(1, 20) })
+	producer.stop()
+	options := next.newScrubbingOptions(t, final, 5)
+	options.Directory = producer.options.Directory
+	producer = restoreProducer(t, final, options, StoredEntries{})
+	require.NoError(t, producer.cold.scrubListing(t.Context()))
+	require.Positive(t, producer.GetStorageStatus().MissingBlockCount)
+	require.NoError(t, producer.cold.repairMissingBlocks(t.Context()))
+	require.NotNil(t, readStoredProofs(t, producer, findCertifiedBlock(final)).Certificates.Attached)
+}

@@ -108,7 +108,16 @@ func (c *coldHistory) saveRecord() error {
 // listSeenBlocks returns the blocks that have had an object, at any URL.
 func (c *coldHistory) listSeenBlocks() history.Coverage { return c.seen.get().Merge(c.checked.get()) }
 
-// listMissingBlocks returns the blocks whose object is lost or corrupt, and which the local disk lacks.
+// listOffloadedBlocks returns the blocks that the retention has left to a storage at any URL, unless they are known to
+// be lost. The entry store may still have them, but not their certificates. c may be nil.
+func (c *coldHistory) listOffloadedBlocks() history.Coverage {
+	if c == nil {
+		return nil
+	}
+	return c.indexed.get().Subtract(c.lost.get())
+}
+
+// listMissingBlocks returns the blocks whose object is lost, corrupt or outdated, and which the local disk lacks.
 func (c *coldHistory) listMissingBlocks() history.Coverage {
-	return c.lost.get().Merge(c.corrupt.get()).Subtract(c.blocks.GetCoverage())
+	return c.lost.get().Merge(c.corrupt.get()).Merge(c.outdated.get()).Subtract(c.blocks.GetCoverage())
 }

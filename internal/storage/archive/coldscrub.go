@@ -70,6 +70,7 @@ func (c *coldHistory) scrubListing(ctx context.Context) error {
 		c.seen.add(listed)
 		c.lost.remove(listed)
 		c.recordAbsence(history.Coverage{page}.Subtract(listed), uploaded, seen.Merge(expired))
+		c.compareWithPrevious(ctx, page)
 		first = page.Last + 1
 		if first <= height {
 			if err := ctxtime.Sleep(ctx, listingPagePause); err != nil {
@@ -81,6 +82,29 @@ func (c *coldHistory) scrubListing(ctx context.Context) error {
 		return nil
 	}
 	return c.indexFiles.ScrubListing(ctx)
+}
+
+// compareWithPrevious finds the objects of one page that have got proofs after the operator's copy. A previous storage
+// that does not answer may be gone for good, so that is no failure.
+func (c *coldHistory) compareWithPrevious(ctx context.Context, page history.Range) {
+	if len(c.previousStorages) == 0 || page.Last <= c.comparedHeight || page.First > c.comparedHeight+1 {
+		return
+	}
+	first := c.comparedHeight + 1
+	previous, err := c.previousStorages[0].ListBlockSizes(ctx, first, maxListedBlocks)
+	if err != nil {
+		return
+	}
+	current, err := c.storage.ListBlockSizes(ctx, first, maxListedBlocks)
+	if err != nil {
+		return
+	}
+	for number, byteCount := range current {
+		if previous[number] > byteCount {
+			c.outdated.add(selectBlock(number))
+		}
+	}
+	c.comparedHeight = page.Last
 }
 
 // scrubIndexContents is one pass over the bytes of the index files.
@@ -246,7 +270,7 @@ func (c *coldHistory) recheckCorruptBlock(ctx context.Context) error {
 func (c *coldHistory) listPreviousBlocks(ctx context.Context, blocks history.Coverage) (stored history.Coverage) {
 	for _, previous := range c.previousStorages {
 		for _, gap := range blocks {
-			listed, err := listStoredBlocks(ctx, previous, gap)
+			listed, err := previous.ListAllBlocks(ctx, gap)
 			if err != nil {
 				break
 			}
@@ -258,7 +282,7 @@ func (c *coldHistory) listPreviousBlocks(ctx context.Context, blocks history.Cov
 
 // copyPreviousBlocks uploads those of blocks that previous has. Their readers check that they are of this chain.
 func (c *coldHistory) copyPreviousBlocks(ctx context.Context, previous *coldstore.Store, blocks history.Range) error {
-	remaining, failure := listStoredBlocks(ctx, previous, blocks)
+	remaining, failure := previous.ListAllBlocks(ctx, blocks)
 	for len(remaining) > 0 && !errors.Is(failure, history.ErrUnreachable) && ctx.Err() == nil {
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentUploads)
@@ -279,10 +303,11 @@ func (c *coldHistory) copyPreviousBlock(ctx context.Context, previous *coldstore
 	if _, err := c.load.LimitCopy(ctx, io.Discard).Write(block.Contents); err != nil {
 		return err
 	}
-	if err := c.storage.RestoreBlock(ctx, block, c.verifier); err != nil && !errors.Is(err, coldstore.ErrChanged) {
+	if err := c.storage.RestoreBlock(ctx, block, c.verifier); err != nil {
 		return err
 	}
 	c.lost.remove(selectBlock(number))
+	c.outdated.remove(selectBlock(number))
 	_, err = c.scrubBlock(ctx, number)
 	return err
 }

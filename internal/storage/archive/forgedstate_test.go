@@ -144,3 +144,40 @@ func TestUnsignedSnapshotIsReplacedByASignedOne(t *testing.T) {
 		require.NoError(t, producer.waitUntilUploaded().cold.scrubSnapshots(t.Context()))
 	}
 }
+
+func TestSnapshotIsSignedAtOnceIfNoStoredOneIs(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	bucket := uploadChain(t, final, true)
+	path := filepath.Join(bucket.findPaths(t, "snapshots")[0], "0-25.snapshot")
+	require.NoError(t, os.WriteFile(path, final.EncodeSnapshot(t, 25), diskio.FileMode))
+	producer := startProducer(t, final, bucket.newOptions(final, 0)).advance(20).takeSnapshot().waitUntilUploaded()
+	require.NoError(t, producer.cold.uploadSnapshot(t.Context()))
+	require.Len(t, bucket.findPaths(t, "digests/snapshots/0-20.*"), 1)
+}
+
+func TestUnsignedSnapshotOutlastsTheActivationOfProtocolVersion3(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewVersion1Chain(t, 30)
+	bucket := uploadChain(t, final, true)
+	path := filepath.Join(bucket.findPaths(t, "snapshots")[0], "0-20.snapshot")
+	require.NoError(t, os.WriteFile(path, final.EncodeSnapshot(t, 20), diskio.FileMode))
+	// Only the version of the newest object matters here.
+	later := uploadChain(t, archivetest.NewChain(t, 30), true)
+	require.NoError(t, os.Rename(later.findBlockPath(t, 30), bucket.findBlockPath(t, 30)))
+	archivetest.CorruptFile(t, bucket.findBlockPath(t, 5))
+	height, err := backup.RestoreFromStorage(t.Context(), coldstore.New(bucket, final.Network.Genesis), t.TempDir(),
+		wire.Producer(0), final.Network.Genesis, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.EqualValues(t, 29, height)
+}
+
+func TestRestoreFailsIfNoStoredBlockConnects(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	bucket := uploadChain(t, final, true)
+	archivetest.CorruptFile(t, bucket.findBlockPath(t, 1))
+	_, err := backup.RestoreFromStorage(t.Context(), coldstore.New(bucket, final.Network.Genesis), t.TempDir(),
+		wire.Producer(0), final.Network.Genesis, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "no block")
+}

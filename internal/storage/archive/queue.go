@@ -145,7 +145,7 @@ func (e StoredEntries) listFinalBlocks(seal *chain.Entry) (blocks []*chain.Block
 // queueStoredBlocks queues the final blocks of stored up to seal that the block files lack, unless the retention
 // has deleted them. The state machines start after seal, so nothing else would archive them.
 func (s *Store) queueStoredBlocks(stored StoredEntries, seal *chain.Entry) {
-	deleted := s.getIndexableCoverage().Intersect(history.Coverage{{Last: s.getGapFloor() - 1}})
+	deleted := s.getIndexableCoverage().Merge(s.cold.listOffloadedBlocks()).Intersect(history.Coverage{{Last: s.getGapFloor() - 1}})
 	archived := s.blocks.GetCoverage().Merge(deleted)
 	for _, block := range selectBlocks(stored.listFinalBlocks(seal), 1, seal.Block) {
 		if !archived.Covers(block.Number(), block.Number()) {

@@ -41,10 +41,15 @@ func (c *coldHistory) uploadSnapshot(ctx context.Context) error {
 		return err
 	}
 	limitWriter := func(output io.Writer) io.Writer { return c.load.LimitCopy(ctx, output) }
+	// An unsigned snapshot postpones no upload.
+	signed, err := c.storage.ListSignedSnapshots(ctx, stored)
+	if err != nil {
+		return err
+	}
 	if !slices.Contains(stored, coldstore.SnapshotID{}) {
 		err = c.storage.PutSnapshot(ctx, c.options.GenesisAccountsFile, limitWriter)
 	}
-	if seal, sealErr := c.state.ReadSnapshotSeal(); sealErr == nil && c.isSnapshotDue(seal, stored) {
+	if seal, sealErr := c.state.ReadSnapshotSeal(); sealErr == nil && c.isSnapshotDue(seal, signed) {
 		err = errors.Join(err, c.putSignedSnapshot(ctx, seal))
 	}
 	if err != nil {

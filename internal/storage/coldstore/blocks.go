@@ -1,12 +1,15 @@
 package coldstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
@@ -51,20 +54,32 @@ func (s *Store) KeepReplaced(ctx context.Context, block *history.SingleBlock) er
 	return s.putContents(ctx, path.Join(s.root, "replaced", name), block.Contents, "")
 }
 
-// RestoreBlock stores a result of ParseBlock, unless the storage has an intact object of that number. A peer may have
-// uploaded that with more proofs.
+// RestoreBlock stores a result of ParseBlock. If the storage has an intact object of that number, which a peer may have
+// uploaded, it only adds the proofs that this lacks.
 func (s *Store) RestoreBlock(ctx context.Context, block *history.SingleBlock, verifier *chain.Verifier) error {
 	number := block.Seal.Block
 	version, err := s.GetBlockVersion(ctx, number)
 	if err != nil {
 		return err
 	}
+	merged := *block
 	if version != objectstore.AbsentVersion {
-		if _, err := s.ReadBlock(ctx, number, verifier); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrCorrupt) {
+		stored, err := s.ReadBlock(ctx, number, verifier)
+		switch {
+		case errors.Is(err, ErrAbsent) || errors.Is(err, ErrCorrupt):
+		case err != nil || stored.Seal.Hash != block.Seal.Hash || stored.Proofs.Includes(block.Proofs):
 			return err
+		default:
+			merged.Proofs = stored.Proofs.Merge(block.Proofs)
 		}
 	}
-	return s.putContents(ctx, s.getBlockKey(number), block.Contents, version)
+	var segment history.SegmentBuilder
+	var contents bytes.Buffer
+	segment.Add(&merged)
+	if err := segment.Write(&contents); err != nil {
+		return err
+	}
+	return s.putContents(ctx, s.getBlockKey(number), contents.Bytes(), version)
 }
 
 // ReadProofs reads only the proofs of the object that holds the block of own. It checks no signature. The result is
@@ -122,7 +137,17 @@ func OmitForgedCertificates(certificates chain.BlockCertificates, verifier *chai
 }
 
 // ListBlocks returns the first blocks from first on that have an object, up to maxCount.
-func (s *Store) ListBlocks(ctx context.Context, first uint64, maxCount int) (stored history.Coverage, _ error) {
+func (s *Store) ListBlocks(ctx context.Context, first uint64, maxCount int) (history.Coverage, error) {
+	sizes, err := s.ListBlockSizes(ctx, first, maxCount)
+	var ranges history.Coverage
+	for number := range sizes {
+		ranges = append(ranges, history.Range{First: number, Last: number})
+	}
+	return ranges.Merge(nil), err
+}
+
+// ListBlockSizes is ListBlocks for the size of each object, by its block.
+func (s *Store) ListBlockSizes(ctx context.Context, first uint64, maxCount int) (map[uint64]int64, error) {
 	if first > maxBlockNumber {
 		return nil, nil
 	}
@@ -130,11 +155,40 @@ func (s *Store) ListBlocks(ctx context.Context, first uint64, maxCount int) (sto
 		blocks, isValid := history.ParseRangeName(path.Base(key), history.SegmentSuffix)
 		return isValid && key == s.getBlockKey(blocks.First)
 	})
+	sizes := map[uint64]int64{}
 	for _, object := range objects {
 		blocks, _ := history.ParseRangeName(path.Base(object.Key), history.SegmentSuffix)
-		stored = stored.Merge(history.Coverage{blocks})
+		sizes[blocks.First] = object.ByteCount
 	}
-	return stored, err
+	return sizes, err
+}
+
+// ListAllBlocks returns those of blocks that have an object. It lists several parts of a long range at once.
+func (s *Store) ListAllBlocks(ctx context.Context, blocks history.Range) (history.Coverage, error) {
+	const pageBlockCount, partBlockCount, maxConcurrentParts = 1000, 10 * blocksPerDirectory, 16
+	if blocks.First > blocks.Last {
+		return nil, nil
+	}
+	parts := make([]history.Coverage, (blocks.Last-blocks.First)/partBlockCount+1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentParts)
+	for index := range parts {
+		first := blocks.First + uint64(index)*partBlockCount
+		group.Go(func() error {
+			for next := first; next <= min(blocks.Last, first+partBlockCount-1); next = parts[index].GetHeight() + 1 {
+				listed, err := s.ListBlocks(ctx, next, pageBlockCount)
+				if len(listed) == 0 {
+					return err
+				}
+				parts[index] = parts[index].Merge(listed)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(parts...).Merge(nil).Intersect(history.Coverage{blocks}), nil
 }
 
 // FindHeight returns the newest block that has an object, or the one before the first gap of the upload window.

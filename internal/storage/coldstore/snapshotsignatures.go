@@ -8,12 +8,14 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 )
 
 // The state root covers neither the notices of a snapshot nor the length of its list of changes. So its uploader signs
@@ -79,8 +81,8 @@ func (s *Store) IsSnapshotSigned(
 		verifier.VerifyProducer(signed.Producer, chain.DomainStoredSnapshot, id.Height, digest, signed.Signature), err
 }
 
-// checkSnapshotSignature fails with ErrCorrupt for an unsigned snapshot of a chain that has reached protocol version 3.
-// No release that can run such a chain uploads one. The opening balances need no signature.
+// checkSnapshotSignature fails with ErrCorrupt for an unsigned snapshot of a block of protocol version 3. No release
+// that can seal one uploads such a snapshot. An earlier one may be the only state that is left, also after the activation.
 func (s *Store) checkSnapshotSignature(
 	ctx context.Context, id SnapshotID, digest []byte, seal *chain.Entry, schedule chain.Schedule,
 ) error {
@@ -95,21 +97,23 @@ func (s *Store) checkSnapshotSignature(
 	if err != nil || isSigned {
 		return err
 	}
-	version := seal.ProtocolVersion
-	height, err := s.FindHeight(ctx)
-	if err != nil {
-		return err
-	}
-	newest, err := s.ReadBlock(ctx, height, nil)
-	if err == nil {
-		version = max(version, newest.Seal.ProtocolVersion)
-	} else if !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	if version >= chain.ProtocolVersion3 {
+	if seal.ProtocolVersion >= chain.ProtocolVersion3 {
 		return s.ReportCorruption(fmt.Errorf("no producer has signed the snapshot of block %d", id.Height))
 	}
 	return nil
+}
+
+// ListSignedSnapshots returns those of ids that have a signature object, which it does not read.
+func (s *Store) ListSignedSnapshots(ctx context.Context, ids []SnapshotID) (signed []SnapshotID, _ error) {
+	signatures, err := s.list(ctx, snapshotSignaturesDirectory, "", maxListedCount, func(string) bool { return true })
+	for _, id := range ids {
+		if slices.ContainsFunc(signatures, func(signature objectstore.Object) bool {
+			return strings.HasPrefix(signature.Key, s.getSnapshotSignaturePrefix(id))
+		}) {
+			signed = append(signed, id)
+		}
+	}
+	return signed, err
 }
 
 // deleteSnapshot deletes the signatures last.

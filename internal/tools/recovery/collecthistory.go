@@ -46,6 +46,12 @@ func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Colle
 		if err := c.addArchive(extracted); err != nil {
 			return err
 		}
+		// An upload may be far behind its snapshot, and objects may be lost.
+		earlier, err := storage.ListAllBlocks(ctx, history.Range{First: 1, Last: c.Snapshot.Block})
+		if err != nil {
+			return fmt.Errorf("list the object storage: %w", err)
+		}
+		c.Blocks = c.Blocks.Merge(earlier)
 		return c.addDetachedBlocks(storage, extraction.Height+1)
 	})
 }
@@ -104,11 +110,16 @@ func checkHistoryIsStored(ctx context.Context, node *config.Node, base chain.Pos
 	if err != nil {
 		return err
 	}
-	stored, err := storage.ReadBlock(ctx, base.Block, nil)
-	if errors.Is(err, coldstore.ErrAbsent) || err == nil && stored.Seal.Hash != base.Hash {
-		return errNeedsRestore
+	// One lost object must not cost the others, so the next block may show the chain too.
+	for number := base.Block; number <= base.Block+1; number++ {
+		stored, err := storage.ReadBlock(ctx, number, nil)
+		if err == nil && (stored.Seal.Hash == base.Hash || stored.Parent == base.Hash) {
+			return nil
+		} else if err != nil && !errors.Is(err, coldstore.ErrAbsent) && !errors.Is(err, coldstore.ErrCorrupt) {
+			return err
+		}
 	}
-	return err
+	return errNeedsRestore
 }
 
 // checkRequiredBlocks fails if the chain would lack blocks that the plan has found on this producer or in a backup.
@@ -140,8 +151,7 @@ func (e Evidence) checkRequiredBlocks(
 	return err
 }
 
-// subtractStoredBlocks returns those of blocks that the object storage of node lacks. It lists only the ends of a
-// range.
+// subtractStoredBlocks returns those of blocks that the object storage of node lacks.
 func subtractStoredBlocks(
 	ctx context.Context, node *config.Node, blocks history.Coverage,
 ) (missing history.Coverage, _ error) {
@@ -153,14 +163,11 @@ func subtractStoredBlocks(
 		return nil, err
 	}
 	for _, required := range blocks {
-		first, firstErr := storage.ListBlocks(ctx, required.First, 1)
-		last, lastErr := storage.ListBlocks(ctx, required.Last, 1)
-		if err := errors.Join(firstErr, lastErr); err != nil {
+		stored, err := storage.ListAllBlocks(ctx, required)
+		if err != nil {
 			return nil, fmt.Errorf("look for the %s in the object storage: %w", planner.FormatBlocks(blocks), err)
 		}
-		if !first.Covers(required.First, required.First) || !last.Covers(required.Last, required.Last) {
-			missing = append(missing, required)
-		}
+		missing = missing.Merge(history.Coverage{required}.Subtract(stored))
 	}
 	return missing, nil
 }

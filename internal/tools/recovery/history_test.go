@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,5 +163,65 @@ func TestPlanIsNotAppliedWhileAnotherClusterWritesTheStorage(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 9, d.fenceAndPlan().KeptBlock)
 	_, err = d.evidence.Apply(t.Context(), node, testTime)
+	require.NoError(t, err)
+}
+
+// planFromStorage uploads a chain and its snapshot at height, deletes the objects of lostBlocks, and plans without any
+// producer. The brokers have only the first blocks.
+func (d *disks) planFromStorage(height uint64, lostBlocks ...uint64) (*planner.Report, error) {
+	node, storage := d.loadKeys(), d.createStorage()
+	d.branch.SealUntil(height + 1)
+	path, accounts := filepath.Join(d.TempDir(), "snapshot"), d.branch.CloneAccounts()
+	require.NoError(d, diskio.WriteFile(path, func(file io.Writer) error {
+		return accounts.WriteSnapshot(file, d.branch.Head(), accounts.Checkpoint())
+	}))
+	withoutLimit := func(output io.Writer) io.Writer { return output }
+	require.NoError(d, storage.SignSnapshot(d.Context(), path, 0, d.network.Producers[0], withoutLimit))
+	require.NoError(d, storage.PutSnapshot(d.Context(), path, withoutLimit))
+	d.branch.SealUntil(height + 3)
+	d.uploadBlocks(storage, 1)
+	for _, number := range lostBlocks {
+		name := history.FormatSegmentName(history.Range{First: number, Last: number})
+		paths, err := filepath.Glob(filepath.Join(strings.TrimPrefix(node.HistoryURL, "file://"), "*/blocks/*", name))
+		require.NoError(d, err)
+		require.NoError(d, os.Remove(paths[0]))
+	}
+	node.DataDirectory = d.TempDir()
+	_, err := d.evidence.CollectHistory(d.Context(), node)
+	require.NoError(d, err)
+	d.statement.Lost = []string{"producer-0", "producer-1", "producer-2", "broker-3", "broker-4"}
+	for name := range d.nodes {
+		d.fence(name, testTime)
+	}
+	return d.evidence.WritePlan(d.network.Genesis, d.statement)
+}
+
+func TestPlanRefusesAGapBelowTheSnapshotOfTheStorage(t *testing.T) {
+	_, err := createDisks(t).planFromStorage(20, 10, 11)
+	require.ErrorContains(t, err, "no source has the final blocks 10 to 11")
+}
+
+func TestBackupIsRequiredForAGapInsideTheStorage(t *testing.T) {
+	d := createDisks(t)
+	d.branch.SealUntil(16)
+	_, err := d.evidence.CollectBackup(t.Context(), d.network.Genesis, d.writeBackup())
+	require.NoError(t, err)
+	_, err = d.planFromStorage(20, 10)
+	require.NoError(t, err)
+	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
+	require.ErrorContains(t, err, "only a backup has the blocks 10 to 10")
+}
+
+func TestPlanWithoutAProducerRegainsABlockThatTheStorageLacks(t *testing.T) {
+	report, err := createDisks(t).planFromStorage(3, 2)
+	require.NoError(t, err)
+	require.Equal(t, history.Coverage{{First: 2, Last: 2}}, report.RegainedBlocks)
+}
+
+func TestPlanIsAppliedWithoutTheObjectOfItsSnapshotsBlock(t *testing.T) {
+	d := createDisks(t)
+	_, err := d.planFromStorage(3, 3)
+	require.NoError(t, err)
+	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
 	require.NoError(t, err)
 }

@@ -68,7 +68,9 @@ func RestoreFromStorage(
 ) (height uint64, _ error) {
 	summary, err := restoreArchive(ctx, dataDirectory, node, genesis, func(target string) (manifest, error) {
 		extraction, err := storage.ExtractNewest(ctx, target, logger)
-		if err == nil && extraction.Gap != nil {
+		if err == nil && extraction.Gap != nil && extraction.Height == 0 {
+			err = fmt.Errorf("no block of the object storage follows a usable snapshot: %w", extraction.Gap)
+		} else if err == nil && extraction.Gap != nil {
 			logger.Warn("the later blocks of the object storage are left out", "error", extraction.Gap)
 		}
 		// The producer has the genesis accounts.

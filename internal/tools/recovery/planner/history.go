@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -56,21 +57,39 @@ func (p *Plan) describeHistory() error {
 		}
 	}
 	p.BackupBlocks = inBackups.Subtract(onReturning)
-	floor, isKnown := p.findRetentionFloor()
-	retained := archived.Coverage{{First: floor, Last: p.Base.Block}}.Intersect(upToBase)
-	if !isKnown {
-		return nil
+	// The storage keeps the expired blocks too, so it must have all from its first on, unless a disk has them.
+	stored := p.listStoredBlocks()
+	var required archived.Coverage
+	if p.input.hasCollectedStorage() {
+		first := min(p.Base.Block, cmp.Or(getFirstBlock(stored), p.Base.Block))
+		required = upToBase.Intersect(archived.Coverage{{First: first, Last: p.Base.Block}}).Subtract(stored)
 	}
-	p.BackupBlocks = p.BackupBlocks.Intersect(retained)
-	lacking := retained.Subtract(onReturning.Merge(inBackups))
-	if err := p.traceEarlierBlocks(lacking); err != nil {
+	regainable := required
+	floor, isKnown := p.findRetentionFloor()
+	if isKnown {
+		required = required.Merge(archived.Coverage{{First: floor, Last: p.Base.Block}}.Intersect(upToBase))
+		p.BackupBlocks, regainable = p.BackupBlocks.Intersect(required), required
+	} else if p.input.hasCollectedStorage() {
+		// Nothing shows whether the blocks before its first were pruned, so the evidence supplies those that it can.
+		regainable = upToBase.Subtract(stored)
+	}
+	held := onReturning.Merge(inBackups)
+	if err := p.traceEarlierBlocks(regainable.Subtract(held)); err != nil {
 		return err
 	}
 	if len(p.RegainedBlocks) > 0 {
 		p.OldestBlock = min(p.OldestBlock, p.RegainedBlocks[0].First)
 	}
-	p.MissingBlocks = lacking.Subtract(onProducers.Merge(p.RegainedBlocks).Merge(p.listStoredBlocks()))
+	p.MissingBlocks = required.Subtract(held.Merge(onProducers).Merge(p.RegainedBlocks).Merge(stored))
 	return nil
+}
+
+// getFirstBlock returns 0 for no blocks.
+func getFirstBlock(blocks archived.Coverage) uint64 {
+	if len(blocks) == 0 {
+		return 0
+	}
+	return blocks[0].First
 }
 
 // findRetentionFloor returns the oldest block that any producer should have, if the evidence of one says that.
@@ -89,11 +108,11 @@ func (p *Plan) findRetentionFloor() (floor uint64, isKnown bool) {
 	return floor, isKnown
 }
 
-// listStoredBlocks returns the blocks that the object storage should have. Its scrub reports those that it lacks.
+// listStoredBlocks returns the blocks that the object storage had when it was collected.
 func (p *Plan) listStoredBlocks() (stored archived.Coverage) {
 	for _, source := range p.input.Sources {
 		if source.IsStorage {
-			stored = stored.Merge(archived.Coverage{{Last: source.Snapshot.Block}}).Merge(source.Blocks)
+			stored = stored.Merge(source.Blocks)
 		}
 	}
 	return stored

@@ -52,6 +52,11 @@ func (m *Machine) handleDelegated(now monotime.Time, submit *wire.Submit) {
 				Payment: content, Goal: chainview.GoalAccepted, Timeout: wire.MaxWait,
 				DelegatedOrigin: submission.FirstOrigin, Done: ignoreOutcome,
 			})
+			// The call may end before the first copy is sent, while the tracking goes on.
+			p := m.tracker.byHash[content.Hash]
+			if p != nil && len(p.waiters) > 0 && p.waiters[0].DelegatedOrigin != nil {
+				p.adoptDelegatedOrigin(m.tracker.origin)
+			}
 		}
 	}
 }

@@ -204,6 +204,11 @@ func (c *Conn) IsCrowded() bool {
 	return c.QueuedBytes() > crowdedQueueBytes/2 && budget.used.Load() > budget.limit/4
 }
 
+// WaitUntilUncrowded returns once the backlog no longer counts for IsCrowded, or ctx has ended.
+func (c *Conn) WaitUntilUncrowded(ctx context.Context) error {
+	return c.WaitForDrain(ctx, crowdedQueueBytes/2)
+}
+
 // ReleaseBytes returns the room of HoldBytes.
 func (c *Conn) ReleaseBytes(byteCount int) { c.session.release(c.server.responseBytes, byteCount) }
 

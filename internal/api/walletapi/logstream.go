@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"context"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -15,6 +16,8 @@ const (
 	// maxStreamLoadWait is closed.
 	maxStreamLoadCount = 2
 	maxStreamLoadWait  = 30 * time.Second
+	// maxCrowdedWait is for how long the logs of one block may pause for their client.
+	maxCrowdedWait = 2 * time.Second
 )
 
 // isViewRecent reports whether the held view is at most a brief outage old.
@@ -43,11 +46,16 @@ func (a *api) newLogStream(filter *logFilter) (*headStream, error) {
 	return stream, nil
 }
 
-// notifyLogs sends the logs of a final block. It does not wait for the client, so a slow one keeps no block in memory.
+// notifyLogs sends the logs of a final block. While the response budget is crowded it pauses, so that the backlog of
+// others does not close a client that reads. It does so only briefly, and only for a block of the view, so a slow client
+// keeps no block in memory.
 func (a *api) notifyLogs(subscription *jsonrpc.Subscription, filter *logFilter, number uint64) error {
 	ctx, view := subscription.Context(), a.getHeldView()
 	final := view.GetFinalBlock(number)
-	if final == nil {
+	var pauseDeadline time.Time
+	if final != nil {
+		pauseDeadline = time.Now().Add(maxCrowdedWait)
+	} else {
 		release, err := a.streamBlockLoads.WaitForTurn(ctx, subscription.Conn().ID(), maxStreamLoadWait)
 		if err != nil {
 			return err
@@ -64,6 +72,9 @@ func (a *api) notifyLogs(subscription *jsonrpc.Subscription, filter *logFilter, 
 	for index, payment := range a.logIndexes.iterateCandidates(view, block, filter) {
 		record := block.buildRecord(index, payment)
 		for logIndex, log := range filter.iterateLogs(payment) {
+			if subscription.Conn().IsCrowded() && time.Now().Before(pauseDeadline) {
+				pauseForClient(subscription, pauseDeadline)
+			}
 			if err := subscription.Notify(appendLog(make([]byte, 0, logBytes), &record, logIndex, log)); err != nil {
 				return err
 			}
@@ -79,4 +90,13 @@ func (a *api) notifyLogs(subscription *jsonrpc.Subscription, filter *logFilter, 
 		}
 	}
 	return nil
+}
+
+// pauseForClient gives up the compute slot of subscription until its client has read the backlog, or until deadline.
+func pauseForClient(subscription *jsonrpc.Subscription, deadline time.Time) {
+	subscription.ReleaseComputeSlot()
+	defer subscription.AcquireComputeSlot()
+	ctx, cancel := context.WithDeadline(subscription.Context(), deadline)
+	defer cancel()
+	_ = subscription.Conn().WaitUntilUncrowded(ctx) // The next notification fails if there is no room.
 }

@@ -29,6 +29,6 @@ A lead of the same kind: after returning producers had merged a solo chain on 10
 
 A node that lacks a final seal asked the archive for the block after its own final one, although it held nearly all the solo blocks up to that seal. Each request also starts a download that runs ahead. It now first asks for the last block of its own chain, which shows all earlier ones to be final. If that block is on another fork, it goes on as before.
 
-The blocks that the archives served after an outage of 25 s, counted by a patched build: 30 in one run before, of which the receiver held 25; 68 with the change in producers only, because each gateway then started a download; 6 and 17 with it in both. A producer that is still far behind fetches and downloads at once, so a few blocks still arrive twice.
+The blocks that the archives served after an outage of 25 s, counted by a patched build: 30 in one run before, of which the receiver held 25; 68 with the change in producers only, because each gateway then started a download; 6, 17 and 22 with it in both. A producer that is still far behind fetches and downloads at once, so a few blocks still arrive twice.
 
-`TestCatchUpDownloadsOneOfTheBlocksThatTheTreeHolds` in `internal/state/entrytree` is the test. A node on another fork downloads one block more.
+`TestCatchUpDownloadsOneOfTheBlocksThatTheTreeHolds` in `internal/state/entrytree` is the test. A node on another fork downloads one block more. That delayed the first final block of a producer whose own solo chain was abandoned, which a simulator test showed, so a producer skips nothing on its own chain.

@@ -125,7 +125,12 @@ func (c *Client) describeProvenPayment(
 		if err := c.CompleteProof(ctx, verifier, paymentProof); err != nil {
 			return nil, err
 		}
-		return describeProvenTransfers(paymentProof), nil
+		payment := describeProvenTransfers(paymentProof)
+		payment.IsMemoUnproven = verifier.NeedsTransaction(paymentProof)
+		if payment.IsMemoUnproven {
+			payment.Transfers[0].Memo = nil
+		}
+		return payment, nil
 	}
 	raw, err := c.fetchTransaction(ctx, paymentProof.GetClaim().TransactionHash)
 	if err != nil {

@@ -17,7 +17,7 @@ func (v *Verifier) NeedsTransaction(paymentProof *PaymentProof) bool {
 
 // CompleteProof adds the signed transaction to the verified paymentProof if Verifier.NeedsTransaction is true, which
 // corrects and proves its memo. It adds nothing if the node refuses the transaction, as a private one does to the
-// receiver of an envelope. The memo of an envelope needs no correction.
+// receiver of an envelope. The memo then stays unproven, because nothing proves that the payment is an envelope.
 func (c *Client) CompleteProof(ctx context.Context, verifier *Verifier, paymentProof *PaymentProof) error {
 	if !verifier.NeedsTransaction(paymentProof) {
 		return nil

@@ -71,6 +71,9 @@ type Payment struct {
 	Transfers []PaymentTransfer
 	// FeePayer is set with Transfers, and paid the fee in place of From.
 	FeePayer common.Address
+	// IsMemoUnproven is set by ProvePayment and VerifyPayment if they have left the memo of the only transfer empty,
+	// because the gateway withholds the signed transaction: see Verifier.NeedsTransaction.
+	IsMemoUnproven bool
 }
 
 // ListTransfers returns Transfers, or the one transfer of a plain payment.
@@ -88,12 +91,14 @@ func (p *Payment) ComputeReceived(receiver, asset common.Address) *big.Int {
 }
 
 // ComputeReceivedWithMemo is ComputeReceived, except that only the transfers with memo pay. Use it for an order that a
-// memo names, because one payment can name many. memo is padded as in NewTransferCall.
+// memo names, because one payment can name many. memo is padded as in NewTransferCall. An unproven memo matches none.
 func (p *Payment) ComputeReceivedWithMemo(receiver, asset common.Address, memo []byte) *big.Int {
 	if asset != NativeAsset && len(memo) > 0 {
 		memo = common.RightPadBytes(memo, common.HashLength)
 	}
-	return p.computeReceived(receiver, asset, func(other []byte) bool { return bytes.Equal(other, memo) })
+	return p.computeReceived(receiver, asset, func(other []byte) bool {
+		return !p.IsMemoUnproven && bytes.Equal(other, memo)
+	})
 }
 
 func (p *Payment) computeReceived(receiver, asset common.Address, isMatch func(memo []byte) bool) *big.Int {

@@ -108,11 +108,10 @@ export async function provePayment(client: Pick<Client, "request">, genesis: Gen
         throw new InvalidProofError(`the node sent the proof of ${payment.hash}, expected ${hash}`);
       }
       if (!payment.isMemoUnproven) return payment;
-      // A private node hides the signed bytes of an envelope from its receiver, and those of no other such payment.
+      // A private node hides the signed bytes of an envelope from its receiver. Nothing proves that type, so the memo
+      // stays unproven.
       const transaction = await request("eth_getTransactionByHash");
-      if (isRecord(transaction) && transaction.redacted === true && transaction.type === envelopeType) {
-        return describeProvenTransfers(settleMemo(verifyCommitments(genesis, proof, hash)), proof, "0x");
-      }
+      if (isRecord(transaction) && transaction.redacted === true && transaction.type === envelopeType) return payment;
     }
     const [rawTransaction] = proof === null
       ? [null]

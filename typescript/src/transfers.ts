@@ -49,9 +49,10 @@ export function describeTransfers(transfers: Transfer[]): PaymentContent {
  * Returns what a payment has paid to receiver in asset, by default the native one, less what it has taken from it.
  * Money that enters or leaves a hold does not count, since it stays the payer's. With memo, only the transfers with that
  * memo pay, so that a payment which names several orders counts once. An asset's memo is padded to 32 bytes.
+ * An unproven memo matches none.
  */
 export function computeReceived(
-  { transfers }: Pick<PaymentContent, "transfers">,
+  { transfers, isMemoUnproven }: Pick<PaymentContent, "transfers"> & { isMemoUnproven?: true },
   receiver: Address,
   asset: Address = zeroAddress,
   memo?: Hex,
@@ -60,7 +61,8 @@ export function computeReceived(
   let received = 0n;
   for (const transfer of transfers.filter((candidate) => isAddressEqual(candidate.asset, asset))) {
     if ([transfer.from, transfer.to].some((party) => isAddressEqual(party, holdsAddress))) continue;
-    const hasMemo = expectedMemo === undefined || transfer.memo.toLowerCase() === expectedMemo.toLowerCase();
+    const hasMemo = expectedMemo === undefined ||
+      (!isMemoUnproven && transfer.memo.toLowerCase() === expectedMemo.toLowerCase());
     if (hasMemo && isAddressEqual(transfer.to, receiver)) received += transfer.value;
     if (isAddressEqual(transfer.from, receiver)) received -= transfer.value;
   }

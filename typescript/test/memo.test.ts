@@ -5,7 +5,9 @@ import { test } from "node:test";
 
 import { createClient, custom, type Hash, type Hex } from "viem";
 
-import { InvalidProofError, parseGenesis, provePayment, verifyPayment, verifyProof } from "../src/index.js";
+import {
+  computeReceived, InvalidProofError, parseGenesis, provePayment, verifyPayment, verifyProof,
+} from "../src/index.js";
 
 interface MemoVector {
   proof: { transactionHash: Hash; transfers: { disclosed: [{ memo: Hex }] } };
@@ -61,5 +63,17 @@ test("a proof with a transaction states no other memo", () => {
     ]) {
       assert.throws(() => verifyProof(genesis, forged, vector.proof.transactionHash), InvalidProofError);
     }
+  }
+});
+
+test("a gateway that calls a payment a hidden envelope proves no memo", async () => {
+  for (const { proof } of file.payments) {
+    const answers = { zanzibar_getPaymentProof: proof, eth_getTransactionByHash: { type: "0x76", redacted: true } };
+    const payment = await proveThroughNode(proof.transactionHash, answers);
+    const { to, asset, memo } = payment.transfers[0]!;
+    assert.equal(memo, "0x");
+    assert.equal(payment.isMemoUnproven, true);
+    const orders = [proof.transfers.disclosed[0].memo, "0x", undefined] as const;
+    assert.deepEqual(orders.map((order) => computeReceived(payment, to, asset, order)), [0n, 0n, 950n]);
   }
 });

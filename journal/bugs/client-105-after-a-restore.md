@@ -23,3 +23,4 @@
 **Test.** `TestCaptureWithOtherTransfersHasAnotherID`.
 
 **Cost.** Such a payment that the earlier release delivered gets a new ID if a recovery makes it arrive again.
+That became [client-116](client-116-webhook-id-changes-with-upgrade.md), so the digest now starts with protocol version 3.

@@ -27,7 +27,7 @@ const (
 //
 // A refusal does not tell a message that the receiver can never take from an outage. So a deferred message is first
 // waiting: the oldest such one is retried before each later message, and all are delivered in order if the outage has
-// ended. Only once the endpoint has taken a later message does it count as passed. All are retried without limit.
+// ended. It counts as passed only if it fails right after the endpoint has taken another. All are retried without limit.
 type deferredQueue struct {
 	directory string
 	sender    *sender
@@ -81,6 +81,13 @@ func (q *deferredQueue) addMessage(ctx context.Context, deferred message, reason
 	if !isPresent {
 		q.mu.names = slices.Insert(q.mu.names, index, name)
 	}
+	// The messages of one block fail in any order, and this one is waiting.
+	if name <= q.mu.lastPassedName {
+		q.mu.lastPassedName = ""
+		if index > 0 {
+			q.mu.lastPassedName = q.mu.names[index-1]
+		}
+	}
 	return nil
 }
 
@@ -92,13 +99,10 @@ func (q *deferredQueue) hasRecentAddition() bool {
 	return time.Since(q.mu.lastAddTime) < maxRetryDelay
 }
 
-// markPassed takes the message of a payment that the endpoint has acknowledged.
-func (q *deferredQueue) markPassed(delivered message) {
-	data := delivered.Data.(paymentData)
-	name := formatDeferredName(uint64(data.BlockNumber), uint64(data.TransactionIndex))
+func (q *deferredQueue) markPassed(name string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.mu.lastPassedName = max(q.mu.lastPassedName, name)
+	q.mu.lastPassedName = name
 }
 
 // findNameAfter returns the first name above previous, or "".
@@ -123,7 +127,15 @@ func (q *deferredQueue) findOldestWaitingName() string {
 }
 
 // flushWaiting delivers the waiting messages in order, up to the first that fails.
-func (q *deferredQueue) flushWaiting(ctx context.Context) error {
+func (q *deferredQueue) flushWaiting(ctx context.Context) error { return q.flushMessages(ctx, false) }
+
+// flushAfterSuccess is flushWaiting after an acknowledgement, which may be the end of an outage. If the oldest message
+// fails nonetheless, it is passed. That holds for one message only, because another outage may have begun.
+func (q *deferredQueue) flushAfterSuccess(ctx context.Context) error {
+	return q.flushMessages(ctx, true)
+}
+
+func (q *deferredQueue) flushMessages(ctx context.Context, mayPassOldest bool) error {
 	if q.findOldestWaitingName() == "" {
 		return nil
 	}
@@ -131,23 +143,25 @@ func (q *deferredQueue) flushWaiting(ctx context.Context) error {
 	defer q.retryMutex.Unlock()
 	for name := q.findOldestWaitingName(); name != ""; name = q.findOldestWaitingName() {
 		isDone, err := q.retryMessageLocked(ctx, name)
-		if !isDone || err != nil {
+		if err != nil || !isDone && !mayPassOldest {
 			return err
 		}
+		if !isDone {
+			q.markPassed(name)
+		}
+		mayPassOldest = false
 	}
 	return nil
 }
 
-// retryAll makes one attempt for each message. Its first success may be the end of an outage, so the waiting ones follow.
+// retryAll makes one attempt for each message.
 func (q *deferredQueue) retryAll(ctx context.Context) error {
-	hasFlushed := false
 	for name := q.findNameAfter(""); name != ""; name = q.findNameAfter(name) {
 		q.retryMutex.Lock()
 		isDone, err := q.retryMessageLocked(ctx, name)
 		q.retryMutex.Unlock()
-		if err == nil && isDone && !hasFlushed {
-			hasFlushed = true
-			err = q.flushWaiting(ctx)
+		if err == nil && isDone {
+			err = q.flushAfterSuccess(ctx)
 		}
 		if err != nil {
 			return err

@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/testing/fakenode"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 	"github.com/zamora-pay/zanzibar/internal/tools/export/finalchain"
 )
 
@@ -174,24 +175,42 @@ func TestReplacedChainIsFollowedIfOnlyTheBlocksAfterTheCommonOneAreRetained(t *t
 	require.JSONEq(t, `{"firstBlock":"0xe","lastBlock":"0x28"}`, r.listRequests()[40].body.Get("data").Raw)
 }
 
-func TestCaptureWithOtherTransfersHasAnotherID(t *testing.T) {
-	network := chainfixture.NewNetwork(1)
-	seal := network.NewBranch().Seal()
+// buildCaptureID returns the ID of a capture with the hash 0x01 of heldAmount, in a block of that protocol version.
+func buildCaptureID(t *testing.T, version chain.ProtocolVersion, heldAmount uint64) string {
+	seal := chainfixture.NewNetwork(1).NewBranch().Seal()
+	seal.ProtocolVersion = version
 	raw, err := types.NewTx(&types.DynamicFeeTx{To: &contract.HoldsAddress, V: common.Big0, R: common.Big1, S: common.Big1}).
 		MarshalBinary()
 	require.NoError(t, err)
 	require.NoError(t, new(chain.Payment).Decode(raw))
 	capture := &chain.Payment{Raw: raw, Hash: common.Hash{1}, Effects: new(effects.Effects)}
-	buildID := func(heldAmount uint64, hasVersion1ID bool) string {
-		executed := &effects.Effects{Transfers: []effects.Transfer{
-			{From: contract.HoldsAddress, To: common.Address{2}, Value: *uint256.NewInt(heldAmount)},
-		}}
-		return (&Endpoint{name: "shop"}).buildPaymentMessage(seal, 0, capture, executed, hasVersion1ID).id
-	}
-	first, repeated, other := buildID(5, false), buildID(5, false), buildID(6, false)
-	require.Equal(t, first, repeated)
-	require.NotEqual(t, first, other)
-	require.Equal(t, fmt.Sprintf("pay_%x_shop", capture.Hash), buildID(5, true))
+	executed := &effects.Effects{Transfers: []effects.Transfer{
+		{From: contract.HoldsAddress, To: common.Address{2}, Value: *uint256.NewInt(heldAmount)},
+	}}
+	return (&Endpoint{name: "shop"}).buildPaymentMessage(seal, 0, capture, executed).id
+}
+
+func TestCaptureWithOtherTransfersHasAnotherID(t *testing.T) {
+	first := buildCaptureID(t, chain.ProtocolVersion3, 5)
+	require.Equal(t, first, buildCaptureID(t, chain.ProtocolVersion3, 5))
+	require.NotEqual(t, first, buildCaptureID(t, chain.ProtocolVersion3, 6))
+}
+
+func TestCaptureOfProtocolVersion2KeepsItsReleasedID(t *testing.T) {
+	require.Equal(t, fmt.Sprintf("pay_%x_shop", common.Hash{1}), buildCaptureID(t, chain.ProtocolVersion2, 5))
+}
+
+func TestIDOfACaptureFollowsItsTransfersBeforeTheActivation(t *testing.T) {
+	delivered := buildCaptureID(t, chain.ProtocolVersion2, 5)
+	knownbug.ExpectFailure(t, "client-125", func() error {
+		if other := buildCaptureID(t, chain.ProtocolVersion2, 6); other == delivered {
+			return fmt.Errorf("captures of 5 and of 6 both have the ID %s", other)
+		}
+		if repeated := buildCaptureID(t, chain.ProtocolVersion3, 5); repeated != delivered {
+			return fmt.Errorf("after the activation the ID is %s, expected %s", repeated, delivered)
+		}
+		return nil
+	})
 }
 
 func TestStateOfVersion1IsContinued(t *testing.T) {
@@ -210,4 +229,42 @@ func TestStateOfVersion1IsContinued(t *testing.T) {
 	f.startExporter()
 	f.waitUntilDelivered("shop")
 	require.Equal(t, []string{"0x2", "0x3"}, listBlockNumbers(r.listRequests()))
+}
+
+func TestOutageThatEndsWithANewMessageKeepsTheOrderOfTheOthers(t *testing.T) {
+	f := newFixture(t)
+	f.retryUnit = time.Millisecond
+	f.addBlocks(7, 1)
+	r := f.addEndpoint("shop", 0, allFromStart)
+	hasOutageEnded := false
+	r.selectStatus = func(body []byte, _ http.Header) int64 {
+		hasOutageEnded = hasOutageEnded || gjson.GetBytes(body, "data.blockNumber").Str == "0x4"
+		if hasOutageEnded {
+			return http.StatusOK
+		}
+		return http.StatusBadGateway
+	}
+	f.startExporter()
+	numbers := listBlockNumbers(f.waitForAccepted(r, 7))
+	// A retry of a deferred message may be among the requests at the end of the outage.
+	require.ElementsMatch(t, []string{"0x1", "0x2", "0x3", "0x4"}, numbers[:4])
+	require.Equal(t, []string{"0x5", "0x6", "0x7"}, numbers[4:])
+}
+
+func TestStateHasVersion1WhileNoMessageIsDeferred(t *testing.T) {
+	f := newFixture(t)
+	f.retryUnit = time.Millisecond
+	poisonStatus := f.addEndpoint("shop", 0, allFromStart).refusePoison(http.StatusBadRequest)
+	f.startExporter()
+	deliverAndReadVersion := func(value int64) int64 {
+		f.addBlocks(1, value)
+		f.waitUntilDelivered("shop")
+		contents, err := os.ReadFile(filepath.Join(f.directory, "state", "shop.json"))
+		require.NoError(t, err)
+		return gjson.GetBytes(contents, "formatVersion").Int()
+	}
+	require.EqualValues(t, 1, deliverAndReadVersion(1))
+	require.EqualValues(t, 2, deliverAndReadVersion(poisonValue))
+	poisonStatus.Store(http.StatusOK)
+	require.EqualValues(t, 1, deliverAndReadVersion(1))
 }

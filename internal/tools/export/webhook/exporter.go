@@ -125,6 +125,10 @@ func (f *follower) deliverUntilDone(ctx context.Context) error {
 
 func (f *follower) saveState(ctx context.Context) error {
 	f.state.ConfigChanges = f.source.GetConfigChanges()
+	f.state.FormatVersion = baseStateFormatVersion
+	if f.deferred.findNameAfter("") != "" {
+		f.state.FormatVersion = stateFormatVersion
+	}
 	return diskio.RetryWhileFull(ctx, f.logger, func() error { return f.state.writeFile(f.statePath) })
 }
 
@@ -187,11 +191,9 @@ func (f *follower) readNextMessages(ctx context.Context) ([]blockMessages, error
 	for blockIndex, block := range blocks {
 		next, seal := &selected[blockIndex], block.SealEntry()
 		next.position = finalchain.GetPosition(seal)
-		hasVersion1IDs := f.state.FormatVersion == 1 && f.state.InProgress.Number == seal.Block
 		for index, payment := range block.Payments() {
 			if executed := payment.GetEffects(&buffer); f.endpoint.selectsPayment(executed) {
-				built := f.endpoint.buildPaymentMessage(seal, index, payment, executed, hasVersion1IDs)
-				next.messages = append(next.messages, built)
+				next.messages = append(next.messages, f.endpoint.buildPaymentMessage(seal, index, payment, executed))
 			}
 		}
 	}
@@ -254,8 +256,7 @@ func (f *follower) deliverOrDefer(ctx context.Context, next message) error {
 	case refusal != nil:
 		return f.deferred.addMessage(ctx, next, refusal)
 	}
-	f.deferred.markPassed(next)
-	return nil
+	return f.deferred.flushAfterSuccess(ctx)
 }
 
 // rewindToCommonBlock tells the endpoint of a replaced chain, and returns to the newest known block on the new one.
@@ -284,7 +285,7 @@ func (f *follower) rewindToCommonBlock(ctx context.Context, replaced *finalchain
 	f.state.Delivered = append(slices.DeleteFunc(f.state.Delivered, func(position finalchain.Position) bool {
 		return position.Number >= shared.Number
 	}), shared)
-	f.state.clearProgress()
+	f.state.InProgress = nil
 	return f.saveState(ctx)
 }
 

@@ -60,9 +60,9 @@ func (e *Endpoint) selectsPayment(executed *effects.Effects) bool {
 
 // buildPaymentMessage names the message by the payment's intent, and not by its position. A payment that executes
 // again after a recovery, even with another sponsor and hash, is then a repeat to the receiver. If it may then have
-// other transfers, the ID names those too, unless hasVersion1ID is set.
+// other transfers, the ID names those too, but only in the blocks that the release df36867a cannot have delivered.
 func (e *Endpoint) buildPaymentMessage(
-	seal *chain.Entry, index uint32, payment *chain.Payment, executed *effects.Effects, hasVersion1ID bool,
+	seal *chain.Entry, index uint32, payment *chain.Payment, executed *effects.Effects,
 ) message {
 	data := paymentData{
 		Hash: payment.Hash, BlockNumber: hexutil.Uint64(seal.Block), BlockHash: seal.Seal().BlockHash,
@@ -75,7 +75,7 @@ func (e *Endpoint) buildPaymentMessage(
 		data.Fee = fee.Hex()
 	}
 	id := e.formatID("pay_", cmp.Or(executed.IntentID, payment.Hash))
-	if !hasVersion1ID && dependsOnState(payment) {
+	if seal.GetProtocolVersion() >= chain.ProtocolVersion3 && dependsOnState(payment) {
 		id += "_" + e.computeTransferDigest(executed)
 	}
 	return message{id: id, Type: paymentType, Timestamp: time.Unix(int64(header.Time), 0).UTC(), Data: data}

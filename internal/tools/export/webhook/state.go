@@ -17,9 +17,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/export/finalchain"
 )
 
-// stateFormatVersion 2 has deferred messages beside the file, and IDs that name the transfers. A file keeps version 1
-// until its block in progress is delivered, so that the repeats of that block keep their IDs.
-const stateFormatVersion = 2
+const (
+	baseStateFormatVersion = 1
+	// stateFormatVersion is written only while deferred messages are beside the file, which df36867a would not deliver.
+	stateFormatVersion = 2
+)
 
 // endpointState is the file of one endpoint.
 type endpointState struct {
@@ -37,7 +39,7 @@ type endpointState struct {
 func readState(path string, genesisHash common.Hash) (*endpointState, error) {
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &endpointState{FormatVersion: stateFormatVersion, GenesisHash: genesisHash}, nil
+		return &endpointState{GenesisHash: genesisHash}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -55,16 +57,7 @@ func readState(path string, genesisHash common.Hash) (*endpointState, error) {
 	case len(state.Delivered) == 0:
 		return nil, fmt.Errorf("%s has no delivered block", path)
 	}
-	if state.InProgress == nil {
-		state.FormatVersion = stateFormatVersion
-	}
 	return state, nil
-}
-
-// clearProgress follows the last message of the block in progress.
-func (s *endpointState) clearProgress() {
-	s.InProgress = nil
-	s.FormatVersion = stateFormatVersion
 }
 
 func (s *endpointState) writeFile(path string) error {
@@ -83,6 +76,6 @@ func (s *endpointState) addPosition(position finalchain.Position) {
 		}
 	}
 	if s.InProgress != nil && s.InProgress.Number <= position.Number {
-		s.clearProgress()
+		s.InProgress = nil
 	}
 }

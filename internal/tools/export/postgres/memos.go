@@ -13,8 +13,9 @@ import (
 )
 
 // An exporter of the release df36867a stored the bytes that protocol version 2 records in place of some memos. The
-// column export_state.memos_checked_through is the block up to which no row has them. That release ignores the column,
-// so the rows that it adds after a rollback are checked too.
+// table memo_progress has the block up to which no row has them. That release ignores the table, so the rows that it
+// adds after a rollback are checked too. The table is unlogged, so that no publication has it: a subscriber stops at a
+// table or a column that it lacks. A crash of the database empties it, which only repeats the check.
 
 // memoPageBlockCount is the number of blocks between two saves of the progress.
 const memoPageBlockCount = 256
@@ -24,27 +25,25 @@ func (e *exporter) mayHaveWrongMemos() bool {
 	return e.Source.GetGenesis().ProtocolVersion < chain.ProtocolVersion3
 }
 
-// loadMemoProgress returns memos_checked_through, and adds the column if it is missing.
+// loadMemoProgress returns checked_block, and creates the table and its row if they are missing.
 func loadMemoProgress(ctx context.Context, connection *pgx.Conn) (checkedBlock uint64, _ error) {
-	// ALTER TABLE waits for every reader, even if the column exists.
-	var stored *uint64
-	err := connection.QueryRow(ctx,
-		"SELECT (to_jsonb(s) ->> 'memos_checked_through')::bigint FROM zanzibar.export_state s").Scan(&stored)
+	_, err := connection.Exec(ctx, `DO $$ BEGIN
+		IF to_regclass('zanzibar.memo_progress') IS NULL THEN
+			CREATE UNLOGGED TABLE zanzibar.memo_progress (checked_block bigint NOT NULL);
+		END IF;
+		INSERT INTO zanzibar.memo_progress SELECT 0 WHERE NOT EXISTS (SELECT FROM zanzibar.memo_progress);
+	END $$`)
 	if err != nil {
 		return 0, err
 	}
-	if stored != nil {
-		return *stored, nil
-	}
-	_, err = connection.Exec(ctx,
-		"ALTER TABLE zanzibar.export_state ADD COLUMN memos_checked_through bigint NOT NULL DEFAULT 0")
-	return 0, err
+	err = connection.QueryRow(ctx, "SELECT checked_block FROM zanzibar.memo_progress").Scan(&checkedBlock)
+	return checkedBlock, err
 }
 
 // advanceMemoProgress notes that this exporter has stored the blocks after parentBlock, up to lastBlock.
 func advanceMemoProgress(ctx context.Context, transaction pgx.Tx, parentBlock, lastBlock uint64) error {
 	_, err := transaction.Exec(ctx,
-		"UPDATE zanzibar.export_state SET memos_checked_through = $2 WHERE memos_checked_through >= $1",
+		"UPDATE zanzibar.memo_progress SET checked_block = $2 WHERE checked_block >= $1",
 		parentBlock, lastBlock)
 	return err
 }
@@ -62,6 +61,7 @@ func (e *exporter) correctMemos(ctx context.Context, connection *pgx.Conn, lastB
 	}
 	lastBlock = min(lastBlock, height)
 	e.Logger.Info("checking the memos of an earlier release", "after_block", checkedBlock, "last_block", lastBlock)
+	schedule := chain.Schedule{Genesis: e.Source.GetGenesis(), Changes: e.Source.GetConfigChanges()}
 	for checkedBlock < lastBlock {
 		pageEnd := min(checkedBlock+memoPageBlockCount, lastBlock)
 		// The error is also that of CollectRows.
@@ -73,11 +73,14 @@ func (e *exporter) correctMemos(ctx context.Context, connection *pgx.Conn, lastB
 			return err
 		}
 		for _, number := range numbers {
+			if schedule.GetProtocolVersion(number) >= chain.ProtocolVersion3 {
+				break
+			}
 			if err := e.correctBlockMemos(ctx, connection, number); err != nil {
 				return err
 			}
 		}
-		_, err = connection.Exec(ctx, "UPDATE zanzibar.export_state SET memos_checked_through = $1", pageEnd)
+		_, err = connection.Exec(ctx, "UPDATE zanzibar.memo_progress SET checked_block = $1", pageEnd)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"fmt"
 	"math/big"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -55,16 +56,28 @@ func (f *fixture) testMemosOfEarlierRelease() {
 			"SELECT encode(memo, 'hex') FROM zanzibar.transfers ORDER BY block_number")
 	}
 	require.Equal(f, signedMemos[:3], exportMemos(lastBlock-1))
-	require.EqualValues(f, lastBlock-1, f.queryInteger("SELECT memos_checked_through FROM zanzibar.export_state"))
+	// A subscriber has the columns of schema.sql, and stops at any other.
+	f.execute("CREATE PUBLICATION memos FOR ALL TABLES")
+	for _, name := range pgtest.QueryColumn[string](f, f.connection, `SELECT attname::text
+		FROM pg_publication_tables JOIN pg_attribute ON attrelid = (schemaname || '.' || tablename)::regclass
+		WHERE attnum > 0`) {
+		require.True(f, strings.Contains(schemaSQL, name), "schema.sql lacks the published column %s", name)
+	}
+	require.EqualValues(f, lastBlock-1, f.queryInteger("SELECT checked_block FROM zanzibar.memo_progress"))
 
 	// This is what the earlier release leaves. The block of the first memo has been pruned since.
-	f.execute("ALTER TABLE zanzibar.export_state DROP COLUMN memos_checked_through")
+	f.execute("DROP TABLE zanzibar.memo_progress")
 	f.execute("UPDATE zanzibar.transfers SET memo = sha256(memo)")
 	f.node.Publish(fakenode.Chain{Blocks: f.branch.Blocks, OldestBlock: lastBlock - 2})
 	require.Equal(f, signedMemos[1:], exportMemos(lastBlock)[1:])
 
-	// After a rollback, that release adds rows and leaves the column.
-	f.execute("UPDATE zanzibar.export_state SET memos_checked_through = memos_checked_through - 1")
+	// After a rollback, that release adds rows and leaves the table.
+	f.execute("UPDATE zanzibar.memo_progress SET checked_block = checked_block - 1")
 	f.execute(fmt.Sprint("UPDATE zanzibar.transfers SET memo = sha256(memo) WHERE block_number = ", lastBlock))
+	require.Equal(f, signedMemos[1:], exportMemos(lastBlock)[1:])
+
+	// A crash of the database empties an unlogged table.
+	f.execute("TRUNCATE zanzibar.memo_progress")
+	f.execute("UPDATE zanzibar.transfers SET memo = sha256(memo)")
 	require.Equal(f, signedMemos[1:], exportMemos(lastBlock)[1:])
 }

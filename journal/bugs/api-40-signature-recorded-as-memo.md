@@ -12,9 +12,9 @@
 - Protocol version 3 records the right span. Version 2 keeps the old one, now by an explicit formula, because df36867a must be able to audit the blocks of a newer leader.
 - All that shows a memo calls `Transfer.GetMemo`, which reads it from the calldata. Only leaves, `receiptsRoot` and the header's bloom use the recorded span.
 - `export postgres` corrects the rows of an earlier release once, from the blocks. Rows of pruned blocks and webhooks that were already delivered stay as they are.
-- A proof of such a payment has version 4, with the right memo and the signed transaction.
+- A proof of such a payment has version 4, with the right memo and the signed transaction. Serving it before the activation caused [client-118](client-118-released-till-stops.md).
 
-**What cannot be repaired.** A leaf does not show the transaction's type, so a proof that df36867a issued looks like that of an envelope with one transfer. Verifiers therefore withhold the memo of that shape in a block of version 2, until they have the transaction. On a private chain the receiver of an envelope cannot get it, and the SDKs take the gateway's word for the type. A lying gateway could then show the recorded bytes, but no other receiver or amount.
+**What cannot be repaired.** A leaf does not show the transaction's type, so a proof that df36867a issued looks like that of an envelope with one transfer. Verifiers therefore withhold the memo of that shape in a block of version 2, until they have the transaction. On a private chain the receiver of an envelope cannot get it, and the SDKs take the gateway's word for the type. That was wrong: see [security-47](security-47-gateway-selects-proven-memo.md).
 
 **Rejected.**
 

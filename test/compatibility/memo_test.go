@@ -17,7 +17,8 @@ import (
 )
 
 // checkMemos requires the signed memo of each payment in every answer that has a memo, whatever its block records.
-func checkMemos(t *testing.T, cluster *devnettest.Devnet, payments []memoPayment) {
+// Until isVersion3Active, a node must serve proofs that df36867a accepts, and the client completes them.
+func checkMemos(t *testing.T, cluster *devnettest.Devnet, payments []memoPayment, isVersion3Active bool) {
 	if len(payments) == 0 {
 		return
 	}
@@ -45,6 +46,11 @@ func checkMemos(t *testing.T, cluster *devnettest.Devnet, payments []memoPayment
 
 		served, err := connection.GetPaymentProof(ctx, payment.Hash)
 		require.NoError(t, err)
+		if !isVersion3Active {
+			require.Nil(t, served.GetTransfers().Transaction, "df36867a refuses a proof with a transaction")
+			require.NoError(t, verifier.VerifyPaymentProof(served, payment.Hash))
+			require.NoError(t, connection.CompleteProof(ctx, verifier, served))
+		}
 		assert.EqualValues(t, payment.Memo[:], served.GetTransfers().Disclosed[0].Memo, "proof")
 		// The genesis alone must prove the memo, so it is in a directory without changes.json.
 		directory := t.TempDir()

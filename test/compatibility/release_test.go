@@ -31,7 +31,7 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 			gateway := newClient(t, cluster.ListRPCURLs("gateway")...)
 			checkAnswers(t, cluster, recorded.AtEnd)
 			checkVersionsAreRaised(t, cluster)
-			checkMemos(t, cluster, recorded.MemoPayments)
+			checkMemos(t, cluster, recorded.MemoPayments, false)
 			checkReleasedMemoProofs(t, cluster, recorded.MemoPayments)
 			proofPaths, err := filepath.Glob(filepath.Join(cluster.Directory, proofsName, "*.json"))
 			require.NoError(t, err)
@@ -53,7 +53,7 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 
 			restoreAllProducers(t, cluster)
 			checkAnswers(t, cluster, recorded.AtBackup)
-			checkMemos(t, cluster, recorded.MemoPayments)
+			checkMemos(t, cluster, recorded.MemoPayments, false)
 			for name, cursor := range lostCursors {
 				requireChainReplaced(t, gateway, name, cursor)
 			}

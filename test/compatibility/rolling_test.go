@@ -69,7 +69,7 @@ func TestRollingUpgradeFromTheBase(t *testing.T) {
 	c.checkBaseIsRefused()
 	c.Executable = c.next.executable
 	runCommand(t, c.Devnet, "verify", "--dir", c.Directory)
-	checkMemos(t, c.Devnet, memoPayments)
+	checkMemos(t, c.Devnet, memoPayments, true)
 	// From the activation on, a block commits to the memo itself.
 	activated, err := newClient(t, c.balancerURL).GetPaymentProof(newContext(t), memoPayments[len(memoPayments)-1].Hash)
 	require.NoError(t, err)

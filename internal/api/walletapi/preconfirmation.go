@@ -65,7 +65,9 @@ func (a *api) locatePayment(call *jsonrpc.Call, hash common.Hash) (locatedPaymen
 		visibility := newVisibility(call.Grant(), payment)
 		located.Payment = &chain.Payment{Hash: payment.Hash}
 		located.leaf = payment.ComputeLeaf()
-		located.transfers = proof.DescribeTransfers(payment, func(transfer *chain.SaltedTransfer) bool {
+		view := a.getHeldView()
+		activeVersion := view.GetSchedule(a.genesis).GetProtocolVersion(view.Final.Block)
+		located.transfers = proof.DescribeTransfers(payment, activeVersion, func(transfer *chain.SaltedTransfer) bool {
 			return visibility.showsTransfer(transfer.From, transfer.To)
 		})
 	}

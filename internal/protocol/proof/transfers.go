@@ -42,7 +42,11 @@ type DisclosedTransfer struct {
 
 // DescribeTransfers returns the Transfers field of a proof of payment, which is nil for a plain transfer.
 // The proof's TransactionHash is then payment.Hash, in place of the leaf that its builder has set.
-func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTransfer) bool) *Transfers {
+// activeVersion is that of the newest final block. Below chain.ProtocolVersion3, verifiers that refuse Transaction may
+// be in use, so each memo is the one that its leaf commits to.
+func DescribeTransfers(
+	payment *chain.Payment, activeVersion chain.ProtocolVersion, isDisclosed func(*chain.SaltedTransfer) bool,
+) *Transfers {
 	if payment.Effects == nil {
 		return nil
 	}
@@ -61,7 +65,10 @@ func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTra
 			continue
 		}
 		recorded := &payment.Effects.Transfers[index]
-		memo := recorded.GetMemo(payment.Raw)
+		memo := recorded.Memo.GetBytes(payment.Raw)
+		if activeVersion >= chain.ProtocolVersion3 {
+			memo = recorded.GetMemo(payment.Raw)
+		}
 		transfers.Disclosed = append(transfers.Disclosed, DisclosedTransfer{
 			Index: hexutil.Uint64(index), Salt: transfer.Salt, From: transfer.From, To: transfer.To,
 			Asset: transfer.Asset, Value: (*hexutil.U256)(&transfer.Value), Memo: slices.Clone(memo),

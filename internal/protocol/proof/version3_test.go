@@ -50,9 +50,12 @@ func (c *vectorChain) buildSplitProofs(indexes ...byte) (*proof.Preconfirmation,
 	split := &c.batches[1].Payments()[0]
 	isDisclosed := func(transfer *chain.SaltedTransfer) bool { return slices.Contains(indexes, transfer.To[19]-1) }
 	preconfirmation := c.buildPreconfirmation(splitIndex, 1, 1, 1, 1)
-	preconfirmation.TransactionHash, preconfirmation.Transfers = split.Hash, proof.DescribeTransfers(split, isDisclosed)
+	describeTransfers := func() *proof.Transfers {
+		return proof.DescribeTransfers(split, chain.ProtocolVersion3, isDisclosed)
+	}
+	preconfirmation.TransactionHash, preconfirmation.Transfers = split.Hash, describeTransfers()
 	finality := c.buildFinality(activationHeight, splitIndex, 0, 1)
-	finality.TransactionHash, finality.Transfers = split.Hash, proof.DescribeTransfers(split, isDisclosed)
+	finality.TransactionHash, finality.Transfers = split.Hash, describeTransfers()
 	return preconfirmation, finality
 }
 

@@ -83,9 +83,15 @@ export async function sendPayment(
   if (payment.nonceKey === "expiring" || (payment.feePayer && payment.nonceKey === undefined)) {
     payment.validBefore ??= Math.max(Math.floor(Date.now() / 1000), payment.validAfter ?? 0) + defaultValiditySeconds;
   }
+  const deadlineSeconds = (Date.now() + (timeoutMilliseconds ?? defaultTimeoutMilliseconds)) / 1000;
+  if (payment.validAfter !== undefined && payment.validAfter > deadlineSeconds) {
+    throw new RangeError(`not yet valid: validAfter is ${payment.validAfter}, ` +
+      `expected at most ${Math.floor(deadlineSeconds)}, at which timeoutMilliseconds ends`);
+  }
   const request = await prepareRequest(client, payment);
   // The nonce is consumed after the fill, so that a declined fill leaves no gap.
-  const managedNonce = account.nonceManager && !request.nonceKey && !("nonce" in payment)
+  const hasNonce = "nonce" in payment && payment.nonce !== undefined;
+  const managedNonce = account.nonceManager && !request.nonceKey && !hasNonce
     ? await ManagedNonce.consume(account.nonceManager, client, { address: account.address, chainId: chain.id })
     : undefined;
   if (managedNonce) request.nonce = managedNonce.value;
@@ -95,6 +101,8 @@ export async function sendPayment(
   let cancelledRefusal: unknown;
   const handleRefusal = async (error: unknown, refusal: RpcRequestError): Promise<void> => {
     if (refusal.code === codeNonceGap) return managedNonce?.reportGap(Number(refusal.data));
+    // validAfter is before the deadline, and the open block's timestamp is up to an interval behind the clock.
+    if (refusal.details.startsWith("not yet valid")) return;
     // Only time cancels an expiring nonce.
     if (request.nonceKey === maxUint256 || ++refusalCount < refusalCountBeforeCancellation) return;
     cancelledRefusal = error;

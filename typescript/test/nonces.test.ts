@@ -144,3 +144,30 @@ test("an envelope without a valid receiver is not signed", async () => {
   }
   assert.equal(ledger.executed.size, 0);
 });
+
+test("a payment waits until the chain's time reaches its validAfter", async () => {
+  const ledger = new Ledger();
+  const send = ledger.send.bind(ledger);
+  let refusalCount = 0;
+  let signed: Hex = "0x";
+  ledger.send = (bytes) =>
+    bytes === signed && refusalCount++ < 3 ? refuse(-32000, "not yet valid: validAfter is 2") : send(bytes);
+  const validAfter = Math.floor(Date.now() / 1000);
+  const onSigned = (bytes: Hex) => (signed = bytes);
+  await sendPayment(ledger.createWallet(false), { to, value: 1n, nonceKey: 5n, validAfter, onSigned });
+  assert.deepEqual([...ledger.executed], [signed]);
+});
+
+test("a payment whose validAfter is after the timeout is not signed", async () => {
+  const validAfter = Math.floor(Date.now() / 1000) + 3600;
+  const onSigned = () => assert.fail("the payment was signed");
+  const payment = sendPayment(new Ledger().createWallet(false), { to, value: 1n, validAfter, onSigned });
+  await assert.rejects(payment, /not yet valid/);
+});
+
+test("a nonce that is undefined leaves the nonceManager in use", async () => {
+  const ledger = new Ledger();
+  const wallet = ledger.createWallet(true);
+  await Promise.all([1n, 2n, 3n].map((value) => sendPayment(wallet, { to, value, nonce: undefined } as never)));
+  assert.equal(ledger.balance, 4n);
+});

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
+	"github.com/zamora-pay/zanzibar/internal/base/textfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/evidencefile"
@@ -85,7 +86,7 @@ func (e Evidence) WritePlan(genesis *chain.Genesis, statement Statement) (*plann
 
 func (e Evidence) readPlan(genesis *chain.Genesis) (*planFile, error) {
 	path := filepath.Join(e.Directory, PlanName)
-	contents, err := os.ReadFile(path)
+	contents, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; run \"zanzibar recover plan\", and copy its directory here", err)
 	}

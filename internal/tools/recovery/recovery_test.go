@@ -153,6 +153,17 @@ func TestApplyTakesOnlyThePlanThatTheEvidenceGives(t *testing.T) {
 	require.NoFileExists(t, path, "a refusal must not leave the earlier plan")
 }
 
+func TestPlanWithAByteOrderMarkIsApplied(t *testing.T) {
+	d := createDisks(t)
+	d.fenceAndPlan()
+	path := filepath.Join(d.evidence.Directory, PlanName)
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append([]byte("\ufeff"), contents...), 0o600))
+	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
+	require.NoError(t, err)
+}
+
 // Brokers copy the greatest fence from each other, so one above the plan would end all preconfirmations.
 func TestBrokerThatIsFencedAfterThePlanDoesNotPassIt(t *testing.T) {
 	d := createDisks(t)

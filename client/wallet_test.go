@@ -91,6 +91,20 @@ func TestRefusalOfTheLastPaymentCostsNothing(t *testing.T) {
 	assert.NoError(t, err)
 }
 
+func TestRefusalAfterTheSendCostsOneCancellation(t *testing.T) {
+	cluster := newFakeCluster()
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: unaffordable})
+	assert.ErrorContains(t, err, "insufficient funds")
+	assert.EqualValues(t, 1, cluster.getAccount(wallet.Address()).Nonce)
+	assert.Zero(t, cluster.getMerchantBalance())
+	next := submit(t, wallet, big.NewInt(1))
+	assert.EqualValues(t, 1, next.Transaction.Nonce())
+	_, err = next.Wait(newContext(t))
+	assert.NoError(t, err)
+	assert.EqualValues(t, 1, cluster.getMerchantBalance())
+}
+
 // holdUntilReleased makes the cluster refuse payments as "not taken" until release is called.
 func (c *fakeCluster) holdUntilReleased() (release func()) {
 	var isReleased atomic.Bool

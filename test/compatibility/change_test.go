@@ -95,6 +95,12 @@ func checkChanges(t *testing.T, fixturePath string) {
 		return runCommand(t, cluster, append(arguments, "--dir", cluster.Directory)...)
 	}
 	checkActivationNeedsEveryNode(t, cluster)
+	// The chain of one release passes through version 2, and the other chains of version 1 skip it.
+	if filepath.Base(fixturePath) == "872b478.tar.gz" {
+		recordChange(t, cluster, "--protocol-version", "2")
+		waitForChanges(t, gateway)
+		assert.Contains(t, runInCluster("status"), "Protocol version 2 is active.")
+	}
 	// The proofs carry the activation, because it precedes the key changes.
 	recordChange(t, cluster, "--protocol-version", "3")
 	activationHeight := getLastChangeHeight(t, gateway)

@@ -160,7 +160,7 @@ func TestPlanWithAByteOrderMarkIsApplied(t *testing.T) {
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, append([]byte("\ufeff"), contents...), 0o600))
-	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
+	_, err = d.evidence.Apply(t.Context(), d.nodes["broker-0"], testTime)
 	require.NoError(t, err)
 }
 

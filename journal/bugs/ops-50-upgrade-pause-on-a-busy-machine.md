@@ -22,3 +22,5 @@ The probe was stalled for at least a third of 62 of those 64 pauses. The other t
 **Fix.** The test was wrong, because a deployment gives each node its own disk. Its nodes now keep their data and logs in `/dev/shm`. The limit, the load, the script and the assertions are unchanged. It no longer covers the duration of an fsync during a handover, which `BenchmarkRollingUpgrade` does.
 
 **Test.** With the test's directory on a private file system that froze for 400 ms every 5 s, the earlier test failed with 898 ms, and this one passed with 87 ms.
+
+**Review.** Two models that had not written the change found it less strict, because no fsync counts. `TestRollingRestartOnSlowDisksPausesNoPreconfirmation` therefore restarts every node in the simulator, on disks whose fsync takes 10 ms, and each leader again. It allows 150 ms. The pauses were 85 to 90 ms in four seeds, and 219 to 257 ms without the handover.

@@ -181,3 +181,23 @@ func TestRestoreFailsIfNoStoredBlockConnects(t *testing.T) {
 		wire.Producer(0), final.Network.Genesis, slog.New(slog.DiscardHandler))
 	require.ErrorContains(t, err, "no block")
 }
+
+func TestSnapshotOfAReplacedChainHidesNoBlockOfTheRecoveredOne(t *testing.T) {
+	t.Parallel()
+	const forkBlock, height = 11, 15
+	replaced, final := archivetest.NewChain(t, 30), archivetest.NewRecoveredChain(t, 30, forkBlock)
+	bucket := uploadChain(t, replaced, true)
+	options := bucket.newOptions(final, 0)
+	path := filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, os.WriteFile(path, replaced.EncodeSnapshot(t, 25), diskio.FileMode))
+	withoutLimit := func(output io.Writer) io.Writer { return output }
+	require.NoError(t, options.Storage.SignSnapshot(t.Context(), path, 0, options.Signer, withoutLimit))
+	require.NoError(t, options.Storage.PutSnapshot(t.Context(), path, withoutLimit))
+	recovered := openStoppedProducer(t, final, options)
+	for number := uint64(forkBlock); number <= height; number++ {
+		require.NoError(t, recovered.cold.ensureStored(t.Context(), number, true))
+	}
+	extraction, err := options.Storage.ExtractNewest(t.Context(), t.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.EqualValues(t, height, extraction.Height)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -174,4 +175,31 @@ func (s *Store) isSignedAsFinal(ctx context.Context, seal *chain.Entry, schedule
 		}
 	}
 	return false, nil
+}
+
+// checkNotReplaced fails with ErrCorrupt if a later generation has replaced a block up to that of a snapshot. Until the
+// recovered chain has reached that block, the objects from there on still agree with the snapshot.
+func (s *Store) checkNotReplaced(ctx context.Context, id SnapshotID, schedule chain.Schedule) error {
+	var newest uint64
+	_, err := s.list(ctx, replacedDirectory, "", maxListedCount, func(key string) bool {
+		var number uint64
+		if _, err := fmt.Sscanf(path.Base(key), "%d-", &number); err == nil && number <= id.Height {
+			newest = max(newest, number)
+		}
+		return true
+	})
+	if err != nil || newest == 0 {
+		return err
+	}
+	keys, err := newKeyFollower(schedule)
+	if err != nil {
+		return err
+	}
+	block, err := s.ReadBlock(ctx, newest, keys.verifier)
+	if errors.Is(err, ErrAbsent) || errors.Is(err, ErrCorrupt) {
+		return nil
+	} else if err != nil || chain.GetGeneration(block.Seal.Epoch) <= id.Generation {
+		return err
+	}
+	return fmt.Errorf("%w: the snapshot of block %d is of a chain that a recovery has replaced", ErrCorrupt, id.Height)
 }

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	blocksDirectory = "blocks"
+	blocksDirectory   = "blocks"
+	replacedDirectory = "replaced"
 	// UploadWindow is the age up to which blocks are uploaded in any order.
 	UploadWindow = 30 * time.Second
 	// maxBlockNumber is the greatest number that a key has digits for.
@@ -48,10 +49,10 @@ func (s *Store) PutBlock(ctx context.Context, segment *history.SegmentCopy, expe
 	return s.put(ctx, s.getBlockKey(segment.Blocks.First), upload)
 }
 
-// KeepReplaced stores a copy of a block that a recovery has replaced, which nothing reads.
+// KeepReplaced stores a copy of a block that a recovery has replaced, of which only the name is read.
 func (s *Store) KeepReplaced(ctx context.Context, block *history.SingleBlock) error {
 	name := fmt.Sprintf("%012d-%x%s", block.Seal.Block, block.Seal.Seal().BlockHash, history.SegmentSuffix)
-	return s.putContents(ctx, path.Join(s.root, "replaced", name), block.Contents, "")
+	return s.putContents(ctx, path.Join(s.root, replacedDirectory, name), block.Contents, "")
 }
 
 // RestoreBlock stores a result of ParseBlock. If the storage has an intact object of that number, which a peer may have

@@ -119,6 +119,9 @@ func (s *Store) extractSnapshot(ctx context.Context, id SnapshotID, path string)
 		err = s.ReportCorruption(fmt.Errorf("the snapshot named after block %d is at %s", id.Height, seal.Position()))
 	}
 	if err == nil {
+		err = s.checkNotReplaced(ctx, id, schedule)
+	}
+	if err == nil {
 		err = s.checkSnapshotSignature(ctx, id, hash.Sum(nil), seal, schedule)
 	}
 	return seal, schedule, err

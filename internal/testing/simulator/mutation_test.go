@@ -113,9 +113,14 @@ var mutations = []mutation{
 		test:    "TestSurvivorSealsWhileItExecutesALongChain", check: CheckCadence,
 	},
 	{
-		name:    "batches are capped by count only",
-		patches: []patch{{"producer/sequencer/sequencer.go", "uint64(batchBytes+recordBytes+chain.RunBytes) <= s.genesis.RecordByteLimit", "len(s.payments) < 64"}},
-		test:    "TestPoisonBurst", check: CheckBounds,
+		name: "batches are capped by count only",
+		// The windows of the flow control cap their bytes too.
+		patches: []patch{
+			{"producer/sequencer/sequencer.go", "uint64(batchBytes+recordBytes+chain.RunBytes) <= s.genesis.RecordByteLimit", "len(s.payments) < 64"},
+			{"producer/sequencing.go", "ExecuteBatch(now, room)", "ExecuteBatch(now, sequencer.UnlimitedRoom)"},
+			{"gateway/large.go", "w.byteCount < windowBytes", "w.byteCount < max(windowBytes, largeWindowBytes)"},
+		},
+		test: "TestPoisonBurst", check: CheckBounds,
 	},
 	{
 		name:    "a broker acknowledges before its fsync",

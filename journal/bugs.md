@@ -1,6 +1,6 @@
 # Bugs
 
-Every bug found since d2651fa. An open one is also in the [known issues](../docs/known-issues.md), and a limit in the [fault model](../docs/guarantees.md#fault-model); its entry says which part is fixed. A new bug gets the next number of its group.
+Every bug found since d2651fa. An open one is also in the [known issues](../README.md#known-issues), and a limit in the [fault model](../docs/guarantees.md#fault-model); its entry says which part is fixed. A new bug gets the next number of its group.
 
 | ID | State | Entry |
 | --- | --- | --- |

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail because of a bug in docs/known-issues.md, or a limit of the
+// Package knownbug marks a test as expected to fail because of a bug in the README's known issues, or a limit of the
 // fault model in docs/guarantees.md.
 package knownbug
 

@@ -63,6 +63,24 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-57 | fixed | [the index of pruned blocks was not copied once it had moved to the storage](bugs/loss-57-index-of-pruned-blocks-in-the-storage.md) |
 | loss-58 | fixed | [a block that expired before its finality signatures never stored them](bugs/loss-58-blocks-expire-before-their-signatures.md) |
 | loss-59 | fixed | [a delta lacked the asset balances that a replay had changed](bugs/loss-59-delta-lacks-replayed-balances.md) |
+| loss-60 | fixed | [`history_url` in the topology had no effect, so a retention deleted the history](bugs/loss-60-history-url-of-the-topology-has-no-effect.md) |
+| loss-61 | fixed | [a recovery dropped the blocks of a collected backup](bugs/loss-61-recovery-without-the-backups-history.md) |
+| loss-62 | fixed | [a plan succeeded without the object storage](bugs/loss-62-plan-without-the-object-storage.md) |
+| loss-63 | fixed | [after a recovery, one lost object made all earlier history unavailable](bugs/loss-63-lost-object-hides-the-earlier-history.md) |
+| loss-64 | fixed | [objects that the storage had lost were never uploaded again, and nothing alerted](bugs/loss-64-lost-objects-are-not-uploaded-again.md) |
+| loss-65 | fixed | [a change of `history_url` pruned the blocks that expired after the copy](bugs/loss-65-changed-url-prunes-blocks.md) |
+| loss-66 | fixed | [replacing the producers in turn lost the preconfirmation proofs of expired blocks](bugs/loss-66-replacement-loses-preconfirmation-proofs.md) |
+| loss-67 | fixed | [a temporary read error destroyed intact data](bugs/loss-67-read-error-taken-for-corruption.md) |
+| loss-68 | fixed | [a recovery dropped the blocks beyond 1,000 after a lost object](bugs/loss-68-blocks-after-a-lost-object.md) |
+| loss-69 | fixed | [full disks and a restart lost the proofs of preconfirmations](bugs/loss-69-full-disks-lose-certificates.md) |
+| loss-70 | fixed | [a provisional receipt preceded the disk](bugs/loss-70-receipt-before-the-disk.md) |
+| loss-71 | fixed | [a recovery dropped the blocks below the survivor's snapshot](bugs/loss-71-blocks-below-the-survivors-snapshot.md) |
+| loss-72 | fixed | [a stored block hid the certificates that only the object storage had](bugs/loss-72-certificates-only-in-the-storage.md) |
+| loss-73 | fixed | [a recovery assumed that the storage has every block below its snapshot](bugs/loss-73-recovery-assumes-a-complete-storage.md) |
+| loss-74 | fixed | [moving the object storage lost preconfirmation proofs](bugs/loss-74-moved-storage-loses-proofs.md) |
+| loss-75 | fixed | [with all producers lost, a recovery dropped a block that only the brokers had](bugs/loss-75-recovery-drops-a-block-of-the-brokers.md) |
+| loss-76 | fixed | [activating protocol version 3 made the stored snapshots of df36867a unusable](bugs/loss-76-activation-discards-unsigned-snapshots.md) |
+| loss-77 | fixed | [a replaced chain's snapshot hid the storage's blocks from a second recovery](bugs/loss-77-replaced-snapshot-hides-the-recovered-chain.md) |
 | security-1 | fixed | [one request ends any node](bugs/security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](bugs/security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](bugs/security-3-unrecorded-key-change.md) |
@@ -98,6 +116,18 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | security-33 | fixed | [a height that was linked once vouched for any final block of that height](bugs/security-33-linked-height-vouches-for-another-block.md) |
 | security-34 | fixed | [the time of an estimate showed another account's balance](bugs/security-34-time-of-a-failed-debit.md) |
 | security-35 | fixed | [a result that the response budget refused kept its buffer](bugs/security-35-refused-results-keep-their-buffers.md) |
+| security-36 | fixed | [the payee of a hold read the payer's balance](bugs/security-36-override-wraps-a-hidden-balance.md) |
+| security-37 | fixed | [a status confirmed a guessed intent ID](bugs/security-37-status-confirms-a-guessed-intent.md) |
+| security-38 | fixed | [one client took gigabytes of a node's memory](bugs/security-38-one-client-exhausts-memory.md) |
+| security-39 | fixed | [`logs` subscriptions that match nothing stalled a node](bugs/security-39-logs-subscriptions-stall-a-node.md) |
+| security-40 | fixed | [a verifier went on without the list of key changes](bugs/security-40-verifier-without-changes.md) |
+| security-41 | fixed | [whoever could write the storage could hide a payment, or show a replaced block](bugs/security-41-writer-of-the-storage-edits-the-index.md) |
+| security-42 | fixed | [a recovery continued from an unsigned snapshot of the object storage](bugs/security-42-unsigned-base-of-a-recovery.md) |
+| security-43 | **open** | [a restore accepted altered accounts under a real seal](bugs/security-43-restore-of-altered-accounts.md) |
+| security-44 | fixed | [a hold's ID that looked like an address disclosed the hold](bugs/security-44-hold-id-makes-a-party.md) |
+| security-45 | fixed | [a revocation left the links between light gateways and replicas open](bugs/security-45-revoked-light-gateway-keeps-its-links.md) |
+| security-47 | fixed | [a gateway could select the proven memo](bugs/security-47-gateway-selects-proven-memo.md) |
+| security-48 | fixed | [`read_access = "private"` in the topology left gateways public, and `init sync` exited 0](bugs/security-48-topology-edit-misses-bundles.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](bugs/crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](bugs/crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](bugs/crash-3-large-parameters.md) |
@@ -142,11 +172,16 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-42 | fixed | [subscriptions could use up a light gateway's connections](bugs/crash-42-subscriptions-exhaust-a-light-gateway.md) |
 | crash-43 | fixed | [with an object storage, the local index files had no bound](bugs/crash-43-unbounded-index-files.md) |
 | crash-44 | fixed | [the limit on wasted calls pauses honest senders](bugs/crash-44-honest-resends-paused.md) |
-| crash-45 | **open** | [a flood that reconnects escapes the limit on wasted calls](bugs/crash-45-floods-that-reconnect.md) |
+| crash-45 | fixed | [a flood that reconnects escapes the limit on wasted calls](bugs/crash-45-floods-that-reconnect.md) |
 | crash-46 | fixed | [a light gateway sent a rejected payment again for ever](bugs/crash-46-light-gateway-resends-a-rejected-payment.md) |
 | crash-47 | **open** | [an overload lowers the goodput and delays admitted calls](bugs/crash-47-overload-misses-its-targets.md) |
 | crash-48 | fixed | [reads of expired blocks had no bound on their CPU time](bugs/crash-48-unbounded-reads-of-expired-blocks.md) |
-| crash-49 | **open** | [each unknown hash costs requests to the object storage](bugs/crash-49-unknown-hashes-load-the-storage.md) |
+| crash-49 | fixed | [each unknown hash costs requests to the object storage](bugs/crash-49-unknown-hashes-load-the-storage.md) |
+| crash-50 | **open** | [a restored producer never started if its peers lacked the index of its block](bugs/crash-50-restored-producer-never-starts.md) |
+| crash-51 | fixed | [the return to a solo chain collapsed the goodput at 1 Gbit/s](bugs/crash-51-resubmission-storm.md) |
+| crash-52 | **open** | [one gateway's pause collapses an HTTP load behind HAProxy](bugs/crash-52-collapse-behind-haproxy.md) |
+| crash-53 | fixed | [envelopes postponed snapshots, and disks outgrew their bounds](bugs/crash-53-envelopes-postpone-snapshots.md) |
+| crash-54 | fixed | [each proof of an old payment downloaded its whole block](bugs/crash-54-proofs-download-whole-blocks.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](bugs/promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](bugs/promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](bugs/promise-3-null-transaction.md) |
@@ -157,7 +192,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-8 | fixed | [an outcome took over 30 s although a quorum ran](bugs/promise-8-outcome-after-30-s.md) |
 | promise-9 | limit | [the solo side's answers after another node said `final`](bugs/promise-9-answers-of-the-solo-side.md) |
 | promise-10 | fixed | [`eth_blockNumber` went back between two gateways](bugs/promise-10-height-goes-back.md) |
-| promise-11 | limit | [the greatest height, and the views, stood still](bugs/promise-11-greatest-height.md) |
+| promise-11 | **open** | [the greatest height, and the views, stood still](bugs/promise-11-greatest-height.md) |
 | promise-12 | fixed | [one fast clock dates all later blocks](bugs/promise-12-fast-clock.md) |
 | promise-13 | fixed | [answers that came late](bugs/promise-13-slow-answers.md) |
 | promise-14 | fixed | [a burst of large payments got small ones refused](bugs/promise-14-large-burst-refuses-small.md) |
@@ -205,9 +240,21 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-56 | fixed | [a starting producer with a slow disk opened a solo epoch in every step](bugs/promise-56-solo-epochs-of-a-slow-disk.md) |
 | promise-57 | fixed | [a flood of new accounts starves the nonces 1 to 15](bugs/promise-57-low-nonces-starve.md) |
 | promise-58 | fixed | [a claim of a dead leader delayed the takeover of five producers](bugs/promise-58-relay-of-a-dead-leader.md) |
-| promise-59 | open | [slow survivors prolong the loss of two producers beyond 500 ms](bugs/promise-59-slow-survivors-prolong-a-takeover.md) |
-| promise-60 | **open** | [late acks multiply the leader's outgoing traffic](bugs/promise-60-late-acks-multiply-leader-egress.md) |
+| promise-59 | **open** | [slow survivors prolong the loss of two producers beyond 500 ms](bugs/promise-59-slow-survivors-prolong-a-takeover.md) |
+| promise-60 | fixed | [late acks multiply the leader's outgoing traffic](bugs/promise-60-late-acks-multiply-leader-egress.md) |
 | promise-61 | **open** | [heartbeats of a gateway that lacks CPU time are late](bugs/promise-61-late-heartbeats.md) |
+| promise-62 | fixed | [with five producers, one cut link stopped finality](bugs/promise-62-solo-leader-without-a-quorum.md) |
+| promise-63 | fixed | [the leader kept handing over to a producer that reached no quorum](bugs/promise-63-handover-without-a-quorum.md) |
+| promise-64 | fixed | [holds that expired together starved payments](bugs/promise-64-expiries-starve-payments.md) |
+| promise-65 | fixed | [a burst of large payments stopped finality on slow links](bugs/promise-65-burst-stops-finality.md) |
+| promise-66 | fixed | [returning producers could not rejoin a solo chain on slow links](bugs/promise-66-solo-chain-never-merges.md) |
+| promise-67 | fixed | [a slow step postponed the seal deadline, and some steps had no bound](bugs/promise-67-long-steps.md) |
+| promise-68 | **open** | [a large abandoned backlog gets its outcomes after more than 30 s](bugs/promise-68-abandoned-backlog.md) |
+| promise-69 | fixed | [one payment could pay for the expiry keys of a whole abandoned chain](bugs/promise-69-stale-expiry-keys.md) |
+| promise-70 | fixed | [a survivor went solo while the log was delivering committed entries](bugs/promise-70-survivor-leaves-a-delivering-log.md) |
+| promise-71 | **open** | [a backlog of large payments drains slowly](bugs/promise-71-slow-drain-of-large-payments.md) |
+| promise-72 | fixed | [a log that became slow starved the large payments](bugs/promise-72-slow-log-starves-large-payments.md) |
+| promise-73 | **open** | [a follower that resumed from a pause under 1 s voided preconfirmations that the log held](bugs/promise-73-short-pause.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](bugs/api-3-fee-while-loading.md) |
@@ -247,6 +294,19 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | api-37 | fixed | [a full port closed the connection of a delayed poll](bugs/api-37-waiting-poll-loses-its-connection.md) |
 | api-38 | fixed | ["insufficient funds" for a payment that passed its shed funding](bugs/api-38-shed-funding-payment.md) |
 | api-39 | fixed | [a page of old payments outlasted every attempt of the SDK](bugs/api-39-listing-outlasts-the-timeout.md) |
+| api-40 | fixed | [`transferWithMemo` in a transaction of type 0 to 2 recorded the signature as its memo](bugs/api-40-signature-recorded-as-memo.md) |
+| api-41 | fixed | [a `logs` subscription omitted blocks](bugs/api-41-logs-subscription-skips-blocks.md) |
+| api-42 | fixed | [a status mixed two views](bugs/api-42-status-mixes-two-views.md) |
+| api-43 | fixed | [a small payment passed the large envelope that it needed](bugs/api-43-small-payment-passes-its-envelope.md) |
+| api-44 | fixed | [a receiver got 4100 for its own payment](bugs/api-44-party-refused-without-effects.md) |
+| api-45 | fixed | [a claim that should be ignored invalidated a token](bugs/api-45-ignored-claim-invalidates-a-token.md) |
+| api-46 | fixed | [a gateway two hops from the leader refused payments, and a light one waited twice](bugs/api-46-gateway-two-hops-from-the-leader.md) |
+| api-47 | fixed | [the intent ID of a rejected envelope never read `rejected`](bugs/api-47-rejected-intent-never-reads-rejected.md) |
+| api-48 | **open** | [a voided expiry of a hold can stay `void` for ever](bugs/api-48-voided-expiry-stays-void.md) |
+| api-49 | fixed | [a redacted refusal of a sponsor's signature read as permanent](bugs/api-49-redaction-makes-a-refusal-permanent.md) |
+| api-50 | fixed | [an intent ID served as a second transaction hash](bugs/api-50-intent-id-is-a-second-hash.md) |
+| api-51 | fixed | [the payer of a hold read its capture as a payment to itself](bugs/api-51-capture-reads-as-income.md) |
+| api-55 | fixed | [a crowded response budget was exceeded, and closed a client that read](bugs/api-55-crowded-response-budget.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](bugs/client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](bugs/client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](bugs/client-3-till-skips-sale.md) |
@@ -337,11 +397,46 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-88 | fixed | [with the log down, a light gateway refused a payment that had overtaken its funding](bugs/client-88-light-gateway-refuses-an-overtaking-payment.md) |
 | client-89 | fixed | [two copies of the oldest payout journals could pay twice](bugs/client-89-untagged-copies-on-two-nonce-keys.md) |
 | client-90 | fixed | [every call for a delegated payment was marked as a repeat](bugs/client-90-delegated-payment-has-no-original.md) |
+| client-91 | fixed | [# client-91 and client-107: a declined payment executed, and a provisional one counted as paid](bugs/client-91-declined-payment-executes.md) |
+| client-92 | fixed | [a light gateway's retry made a client pay twice](bugs/client-92-own-attempt-marked-as-repeat.md) |
+| client-93 | fixed | [one payment bought five orders](bugs/client-93-one-payment-for-many-orders.md) |
+| client-94 | fixed | [default ethers delivered each deposit up to four times](bugs/client-94-ethers-repeats-deposits.md) |
+| client-95 | fixed | [# client-95, client-110 and client-111: a missing asset or receiver selected a default](bugs/client-95-ignored-asset.md) |
+| client-96 | fixed | [the receipt of a pruned envelope had a hash that never executed](bugs/client-96-pruned-receipt-hash.md) |
+| client-97 | fixed | [# client-97 and client-109: viem's nonceManager blocked a key, or was bypassed](bugs/client-97-nonce-manager-gap.md) |
+| client-98 | fixed | [one frozen receiver blocked a payroll for good](bugs/client-98-refused-receiver-blocks-payouts.md) |
+| client-99 | fixed | [with a retention, both exports stopped after a recovery](bugs/client-99-export-stops-after-recovery.md) |
+| client-100 | fixed | [one large memo stopped a shop's webhooks](bugs/client-100-one-message-stops-webhooks.md) |
+| client-101 | fixed | [# client-101 and client-106: an envelope's nonce stopped indexers, and looked like a replacement](bugs/client-101-expiring-nonce-stops-indexer.md) |
+| client-102 | fixed | [whitespace after WebAuthn client data made a block unreadable for viem](bugs/client-102-webauthn-whitespace.md) |
+| client-103 | fixed | [the PostgreSQL export failed in ordinary setups](bugs/client-103-postgres-setups.md) |
+| client-104 | fixed | [byte order marks, a numeric nonce key and the longest expiry](bugs/client-104-byte-order-marks.md) |
+| client-105 | fixed | [two wrong answers after a restore](bugs/client-105-after-a-restore.md) |
+| client-106 | fixed | [an envelope's nonce looked like a replacement](bugs/client-106-nonce-looks-like-replacement.md) |
+| client-107 | fixed | [a provisional receipt counted as paid](bugs/client-107-provisional-counted-as-paid.md) |
+| client-108 | fixed | [a balancer's retry made the only send fail as a repeat](bugs/client-108-balancer-retry-fails-as-a-repeat.md) |
+| client-109 | fixed | [concurrent payments with a long validity got expiring nonces](bugs/client-109-long-validity-gets-expiring-nonce.md) |
+| client-110 | fixed | [an envelope without a receiver burnt its value](bugs/client-110-envelope-without-receiver.md) |
+| client-111 | fixed | [an empty --asset paid the native asset](bugs/client-111-empty-asset-flag.md) |
+| client-112 | fixed | [nginx's fallback waited 35 s at a gateway that hung](bugs/client-112-nginx-fallback-waits-on-hung-gateway.md) |
+| client-113 | fixed | [rejected payouts were paid one in each block](bugs/client-113-one-payout-per-block.md) |
+| client-114 | fixed | [a till released the goods twice for one sponsored payment](bugs/client-114-till-releases-twice.md) |
+| client-115 | fixed | [webhooks arrived out of order after an outage with status 502](bugs/client-115-outage-reorders-webhooks.md) |
+| client-116 | fixed | [an upgrade changed the webhook ID of a capture, and had no way back](bugs/client-116-webhook-id-changes-with-upgrade.md) |
+| client-117 | fixed | [the PostgreSQL exporter stopped the logical replication of its database](bugs/client-117-memo-column-stops-replication.md) |
+| client-118 | fixed | [after an upgrade of the nodes, anyone could stop a till of df36867a](bugs/client-118-released-till-stops.md) |
+| client-119 | fixed | [sendPayment cancelled a payment whose validAfter was now](bugs/client-119-valid-after-is-cancelled.md) |
+| client-120 | **open** | [an ethers listener missed every deposit after a restart of the producers](bugs/client-120-filter-ends-at-a-restart.md) |
+| client-121 | fixed | [listeners behind a balancer lost deposits when all gateways were killed](bugs/client-121-filter-loses-logs-behind-a-balancer.md) |
+| client-122 | fixed | [a light gateway without the producers repeated the same logs at every poll](bugs/client-122-light-gateway-repeats-logs.md) |
+| client-123 | fixed | [a filter that was installed without a quorum replayed its history after a restart](bugs/client-123-filter-replays-its-history.md) |
+| client-124 | fixed | [a cut of one gateway made listeners get deposits twice](bugs/client-124-failed-cursor-write-repeats-logs.md) |
+| client-125 | **open** | [before protocol version 3, the webhook ID of a capture does not follow its transfers](bugs/client-125-webhook-id-before-activation.md) |
+| client-126 | fixed | [a delegated payment was sequenced with its delegate's origin](bugs/client-126-delegated-origin-lost.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](bugs/ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](bugs/ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](bugs/ops-3-deleted-directory.md) |
 | ops-4 | fixed | [a broker took 305 MiB of disk at 300 payments/s](bugs/ops-4-broker-disk-at-low-rate.md) |
-| ops-5 | fixed | [the documents contradict each other](bugs/ops-5-contradictions.md) |
 | ops-5 | fixed | [no procedure for an upgrade that changes the messages](bugs/ops-5-upgrade-procedure.md) |
 | ops-6 | fixed | [the status page says false things](bugs/ops-6-status-page.md) |
 | ops-7 | fixed | [a producer that could not vote for a full disk was ready](bugs/ops-7-full-disk-producer-is-ready.md) |
@@ -387,13 +482,25 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-47 | fixed | [a gateway that stayed behind never opened its port](bugs/ops-47-gateway-behind-never-opens-its-port.md) |
 | ops-48 | fixed | [a full stop installed a program without the chain's protocol version](bugs/ops-48-full-stop-skips-the-version-check.md) |
 | ops-49 | fixed | [the status page looked up payments and addresses on light gateways](bugs/ops-49-lookups-on-light-gateways.md) |
-| ops-50 | **open** | [a rolling upgrade paused preconfirmations for over 300 ms](bugs/ops-50-upgrade-pause-on-a-busy-machine.md) |
+| ops-50 | fixed | [a rolling upgrade paused preconfirmations for over 300 ms](bugs/ops-50-upgrade-pause-on-a-busy-machine.md) |
+| ops-51 | fixed | [a doubled slash in `history_url` made every listing empty](bugs/ops-51-doubled-slash-empties-listings.md) |
+| ops-52 | fixed | [one 503 ended an audit or a restore, and restarted a whole upload](bugs/ops-52-one-s3-error-ends-a-command.md) |
+| ops-53 | fixed | [uploads had no checksum, which a bucket with Object Lock requires](bugs/ops-53-uploads-have-no-checksum.md) |
+| ops-54 | fixed | [a light gateway without a replica blamed the quorum](bugs/ops-54-light-gateway-blames-the-quorum.md) |
+| ops-55 | fixed | [full disks refused every payment, and every status said healthy](bugs/ops-55-full-disks-reported-healthy.md) |
+| ops-56 | fixed | [a full stop for a configuration that the new program refused](bugs/ops-56-full-stop-with-invalid-configuration.md) |
+| ops-57 | fixed | [on a shared host, a dead node was reported ready](bugs/ops-57-readiness-of-another-node.md) |
+| ops-58 | fixed | [`restart_nodes` installed a program that could not join](bugs/ops-58-restart-with-incompatible-program.md) |
+| ops-59 | fixed | [the status page's lookup hid assets, hung, and showed payments without a token](bugs/ops-59-lookup-without-assets.md) |
+| ops-60 | fixed | [steps of the manual failed as typed](bugs/ops-60-manual-steps-that-fail.md) |
+| ops-61 | fixed | [`change list` named two of three approvers](bugs/ops-61-change-list-omits-an-approver.md) |
+| ops-62 | fixed | [after the removal of the last light gateway, the deployment functions refused](bugs/ops-62-removed-light-gateway-blocks-restarts.md) |
+| ops-63 | fixed | [`recover apply` refused if the storage lacked the block of its snapshot](bugs/ops-63-apply-needs-the-object-of-its-base.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](bugs/test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](bugs/test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](bugs/test-3-checks-of-promises-3-and-4.md) |
 | test-4 | limit | [the audit and the simulator excused wrong answers](bugs/test-4-excuses-of-the-audit.md) |
 | test-5 | fixed | [the fault tests were shorter than the requirements](bugs/test-5-full-size-failures.md) |
-| test-6 | fixed | [no fault test combined the features](bugs/test-6-mixed-faults.md) |
 | test-6 | fixed | [no fault test combined the storage features](bugs/test-6-mixed-storage-faults.md) |
 | test-7 | fixed | [tests that failed now and then](bugs/test-7-unsteady-tests.md) |
 | test-8 | fixed | [`scripts/test` failed for a user other than root](bugs/test-8-remount-needs-root.md) |

@@ -430,7 +430,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-121 | fixed | [listeners behind a balancer lost deposits when all gateways were killed](bugs/client-121-filter-loses-logs-behind-a-balancer.md) |
 | client-122 | fixed | [a light gateway without the producers repeated the same logs at every poll](bugs/client-122-light-gateway-repeats-logs.md) |
 | client-123 | fixed | [a filter that was installed without a quorum replayed its history after a restart](bugs/client-123-filter-replays-its-history.md) |
-| client-124 | fixed | [a cut of one gateway made listeners get deposits twice](bugs/client-124-failed-cursor-write-repeats-logs.md) |
+| client-124 | **open** | [a cut of one gateway made listeners get deposits twice](bugs/client-124-failed-cursor-write-repeats-logs.md) |
 | client-125 | **open** | [before protocol version 3, the webhook ID of a capture does not follow its transfers](bugs/client-125-webhook-id-before-activation.md) |
 | client-126 | fixed | [a delegated payment was sequenced with its delegate's origin](bugs/client-126-delegated-origin-lost.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](bugs/ops-1-broker-without-key-is-healthy.md) |

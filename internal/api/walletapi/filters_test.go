@@ -199,6 +199,30 @@ func TestLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T) {
 	f.requirePoll(f.connect(1, ""), id)
 }
 
+func TestKnownIssueLostConfirmationRepeatsLogs(t *testing.T) {
+	f := startFilterTest(t)
+	id := f.install(map[string]any{})
+	f.addBlocks(1)
+	var cutCursors testCursors
+	cutCursors.table.Store(f.cursors.table.Load())
+	cutCursors.beforeMerge.Store(new(func(offer chainview.FilterCursor) {
+		if offer.ConfirmedBlock > 0 {
+			cutCursors.failure.Store(&chainview.ErrUnavailable)
+		}
+	}))
+	server := jsonrpc.NewServer(jsonrpc.Options{})
+	Register(server, f.testNode, Options{FilterCursors: &cutCursors})
+	f.addresses[0] = serveOnLoopback(t, server)
+	f.requirePoll(f.connect(0, ""), id, 1)
+	repeated := callMethod(t, f.connect(1, ""), methodGetFilterChanges, id).Array()
+	knownbug.ExpectFailure(t, "client-124", func() error {
+		if len(repeated) > 0 {
+			return fmt.Errorf("the next poll has repeated %d logs", len(repeated))
+		}
+		return nil
+	})
+}
+
 // ethers never repeats eth_newFilter, and reports no error of it.
 func TestKnownIssueStaleGatewayInstallsNoFilter(t *testing.T) {
 	f := startFilterTest(t)

@@ -88,14 +88,21 @@ func checkUnreadablePage(t *testing.T, errno syscall.Errno) {
 				require.Equal(t, !contents.IsPartial, contents.IsDamaged)
 
 				// No later record goes to the bad sector, so the damage ends.
-				for block := uint64(2); block <= 3; block++ {
+				trimAndWrite := func(block uint64) {
 					store.Trim(block)
 					for range 3 * minSpareCount {
 						waitForSpares(t, store)
 						require.NoError(t, store.Write([]*chain.Entry{newEntry(block, 20)}, nil))
 					}
+					waitForSpares(t, store)
 				}
-				waitForSpares(t, store)
+				trimAndWrite(2)
+				// The unread page may hold block 2, unless a later segment has only block 1, as for segment 1.
+				// A lazy start does not read the bad page of the last spare.
+				if test.segment != 1 && !contents.IsPartial {
+					require.FileExists(t, store.getSegmentPath(test.segment))
+					trimAndWrite(3)
+				}
 				require.NoError(t, store.Close())
 				if options.Lazy = nil; !contents.IsPartial {
 					require.NoFileExists(t, store.getSegmentPath(test.segment))

@@ -11,6 +11,8 @@ A cursor cannot carry the payments, because all subscribers share an event's byt
 
 **The rest.** That argument overlooked the reader, which has them. A subscription now takes `openPayments`, and the gateway sends a `void` with the hash and the position for each that it cancels. The SDKs take the open payments of an earlier run, and yield their whole events. A reader that names none still gets the void of the position. A first design gave these events no progress of their own, and would have repeated a full window for ever, so the subscriber's list records it.
 
-**Tests.** `TestFollowersLeaveAFrozenGateway`, `TestRestartedFollowerYieldsTheVoidOfAnOpenPayment`, "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package, and `TestGatewayThatNeverSawAPaymentNamesItsVoid`, which was expected to fail.
+**Tests.** `TestFollowersLeaveAFrozenGateway`, `TestRestartedFollowerYieldsTheVoidOfAnOpenPayment`, "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package, and `TestGatewayThatNeverSawAPaymentNamesItsVoid`, which passes `openPayments`.
+
+**Still open.** A reader that resumes with only a cursor, on a gateway that never saw its preconfirmed payments, gets one `void` of the position and none for each payment. That is a raw client without `openPayments`, or a restarted program that gives the SDK no open payments. `TestKnownIssueCursorAloneNamesNoVoidPayment` shows it and is expected to fail. The fix had replaced that case with the one of `openPayments`; a model reviewing the tests found the omission.
 
 **Cost.** A follower holds its payments until they are final. If the gateway's position is earlier than the fork, a payment gets `void` and is then confirmed again.

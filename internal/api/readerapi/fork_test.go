@@ -1,6 +1,7 @@
 package readerapi
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const soloBlockCount = 12
@@ -116,4 +118,25 @@ func TestGatewayThatNeverSawAPaymentNamesItsVoid(t *testing.T) {
 		require.Equal(t, openPayments[index]["hash"], next.Hash)
 	}
 	resumed.expect("void 1/0")
+}
+
+func TestKnownIssueCursorAloneNamesNoVoidPayment(t *testing.T) {
+	t.Parallel()
+	abandoned := network.NewBranch()
+	solo := abandoned.Fork(abandoned.Head())
+	addBatch(abandoned, 1, 1)
+	start := options{"addresses": getAddresses(1), "fromBlock": 1}
+	reader := startGateway(t, abandoned, Limits{}).subscribe(t, "/", "payments", start)
+	reader.expect("payment 1/0 preconfirmed")
+	solo.OpenSoloEpoch()
+	solo.Seal()
+	start = options{"addresses": getAddresses(1), "cursor": reader.cursor}
+	next := startGateway(t, solo, Limits{}).subscribe(t, "/", "payments", start).readEvent().String()
+	knownbug.ExpectFailure(t, "api-14", func() error {
+		if next == "void 1/0" {
+			return errors.New("the subscriber gets only the void of the position")
+		}
+		require.Equal(t, "payment 1/0 void", next)
+		return nil
+	})
 }

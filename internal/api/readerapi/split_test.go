@@ -6,12 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func TestPaymentWithSeveralTransfersShowsEachReaderItsOwn(t *testing.T) {
 	t.Parallel()
-	versioned := chainfixture.NewNetwork(1)
+	chainfixture.RunFromVersion2(t, checkPaymentWithSeveralTransfersShowsEachReaderItsOwn)
+}
+
+func checkPaymentWithSeveralTransfersShowsEachReaderItsOwn(t *testing.T, version chain.ProtocolVersion) {
+	t.Parallel()
+	versioned := chainfixture.NewNetworkOfVersion(1, version)
 	branch := versioned.NewBranch()
 	gateway := startGateway(t, branch, Limits{})
 	const sender, feePayer, seller, courier, stranger = 0, 1, 2, 3, 4

@@ -39,7 +39,11 @@ func newSponsoredRequest(fields map[string]any) map[string]any {
 }
 
 func TestFilledEnvelopeCanBeSignedAndEstimatedAsItIs(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkFilledEnvelopeCanBeSignedAndEstimatedAsItIs)
+}
+
+func checkFilledEnvelopeCanBeSignedAndEstimatedAsItIs(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	filled := node.call("eth_fillTransaction", newSponsoredRequest(map[string]any{"nonceKey": envelope.ExpiringNonceKey.Hex()}))
 	var content envelope.Envelope
 	require.NoError(t, content.Decode(hexutil.MustDecode(filled.Get("raw").Str)))
@@ -50,7 +54,11 @@ func TestFilledEnvelopeCanBeSignedAndEstimatedAsItIs(t *testing.T) {
 }
 
 func TestInvalidEnvelopeArgumentsNameTheirField(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkInvalidEnvelopeArgumentsNameTheirField)
+}
+
+func checkInvalidEnvelopeArgumentsNameTheirField(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	call := map[string]any{"to": receiver}
 	for message, fields := range map[string]map[string]any{
 		"calls: expected an array of 1 to 256": {"calls": slices.Repeat([]any{call}, envelope.MaxCallCount+1)},
@@ -92,7 +100,11 @@ func TestChainOfVersion1RefusesEnvelopesAndHasNoFunctions(t *testing.T) {
 }
 
 func TestOtherHashOfAnIntentIsNeverAFailure(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkOtherHashOfAnIntentIsNeverAFailure)
+}
+
+func checkOtherHashOfAnIntentIsNeverAFailure(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	executed := node.addPayment()
 	node.branch.Seal()
 	sent := node.signPayment(&types.LegacyTx{Nonce: 9, GasPrice: toBig(node.network.Genesis.BaseFee), Gas: params.TxGas, To: &receiver})
@@ -135,8 +147,12 @@ func FuzzParseEnvelopeArguments(f *testing.F) {
 
 // Signatures cost no gas, so the header of a block of envelopes does not bound its JSON.
 func TestPendingReceiptAfterALargeBlockOfEnvelopes(t *testing.T) {
+	chainfixture.RunFromVersion2(t, checkPendingReceiptAfterALargeBlockOfEnvelopes)
+}
+
+func checkPendingReceiptAfterALargeBlockOfEnvelopes(t *testing.T, version chain.ProtocolVersion) {
 	const envelopeBytes = 60 << 10
-	node := startVersion2Node(t)
+	node := startNodeOfVersion(t, version)
 	for index := range maxHTTPResponseBytes/(2*envelopeBytes) + 1 {
 		raw := append([]byte{0x76, byte(index)}, make([]byte, envelopeBytes)...)
 		node.branch.AddPayments(&chain.Payment{

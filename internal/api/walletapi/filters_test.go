@@ -17,9 +17,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
@@ -63,8 +65,8 @@ type filterTest struct {
 	addresses [2]string
 }
 
-func startFilterTest(t *testing.T) *filterTest {
-	f := &filterTest{testNode: startVersion2Node(t)}
+func startFilterTest(t *testing.T, version chain.ProtocolVersion) *filterTest {
+	f := &filterTest{testNode: startNodeOfVersion(t, version)}
 	f.cursors.table.Store(openCursorTable(t))
 	for index := range f.addresses {
 		server := jsonrpc.NewServer(jsonrpc.Options{})
@@ -119,7 +121,11 @@ func (f *filterTest) requirePoll(client *rpc.Client, id string, expectedBlocks .
 }
 
 func TestFilterDeliversEachLogOnceOnAnyNode(t *testing.T) {
-	f := startFilterTest(t)
+	chainfixture.RunFromVersion2(t, checkFilterDeliversEachLogOnceOnAnyNode)
+}
+
+func checkFilterDeliversEachLogOnceOnAnyNode(t *testing.T, version chain.ProtocolVersion) {
+	f := startFilterTest(t, version)
 	f.addBlocks(2)
 	id := f.install(map[string]any{"address": firstEmitter})
 	other := f.install(map[string]any{"address": secondEmitter})
@@ -146,7 +152,11 @@ func TestFilterDeliversEachLogOnceOnAnyNode(t *testing.T) {
 }
 
 func TestFilterLosesNoLogToAFailure(t *testing.T) {
-	f := startFilterTest(t)
+	chainfixture.RunFromVersion2(t, checkFilterLosesNoLogToAFailure)
+}
+
+func checkFilterLosesNoLogToAFailure(t *testing.T, version chain.ProtocolVersion) {
+	f := startFilterTest(t, version)
 	f.cursors.failure.Store(&chainview.ErrNoFilterCursors)
 	requireError(t, f.connect(0, "").Call(nil, "eth_newFilter", struct{}{}), jsonrpc.CodeMethodNotFound, "does not exist")
 	f.cursors.failure.Store(&chainview.ErrUnavailable)
@@ -162,8 +172,12 @@ func TestFilterLosesNoLogToAFailure(t *testing.T) {
 }
 
 func TestPollWhoseCursorIsNotStoredDeliversItsLogsOnce(t *testing.T) {
+	chainfixture.RunFromVersion2(t, checkPollWhoseCursorIsNotStoredDeliversItsLogsOnce)
+}
+
+func checkPollWhoseCursorIsNotStoredDeliversItsLogsOnce(t *testing.T, version chain.ProtocolVersion) {
 	for _, isStored := range []bool{false, true} {
-		f := startFilterTest(t)
+		f := startFilterTest(t, version)
 		id := f.install(map[string]any{})
 		f.addBlocks(1)
 		f.cursors.isAnswerLost.Store(isStored)
@@ -183,7 +197,11 @@ func TestPollWhoseCursorIsNotStoredDeliversItsLogsOnce(t *testing.T) {
 }
 
 func TestLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T) {
-	f := startFilterTest(t)
+	chainfixture.RunFromVersion2(t, checkLightGatewayWithoutAQuorumForwardsNoPoll)
+}
+
+func checkLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T, version chain.ProtocolVersion) {
+	f := startFilterTest(t, version)
 	id := f.install(map[string]any{})
 	f.addBlocks(1)
 	var lightCursors testCursors
@@ -225,15 +243,23 @@ func TestKnownIssueLostConfirmationRepeatsLogs(t *testing.T) {
 
 // ethers never repeats eth_newFilter, and reports no error of it.
 func TestKnownIssueStaleGatewayInstallsNoFilter(t *testing.T) {
-	f := startFilterTest(t)
+	chainfixture.RunFromVersion2(t, checkKnownIssueStaleGatewayInstallsNoFilter)
+}
+
+func checkKnownIssueStaleGatewayInstallsNoFilter(t *testing.T, version chain.ProtocolVersion) {
+	f := startFilterTest(t, version)
 	f.SetFreshness(chainview.Freshness{})
 	knownbug.ExpectFailure(t, "client-120", func() error { return f.connect(0, "").Call(nil, "eth_newFilter", struct{}{}) })
 }
 
 // A node that was paused finds that its client has timed out, before or after it has advanced the cursor.
 func TestAbandonedPollLosesNoLog(t *testing.T) {
+	chainfixture.RunFromVersion2(t, checkAbandonedPollLosesNoLog)
+}
+
+func checkAbandonedPollLosesNoLog(t *testing.T, version chain.ProtocolVersion) {
 	for _, hasAdvanced := range []bool{false, true} {
-		f := startFilterTest(t)
+		f := startFilterTest(t, version)
 		id := f.install(map[string]any{})
 		f.addBlocks(1)
 		connection, err := net.Dial("tcp", f.addresses[1])
@@ -256,7 +282,11 @@ func TestAbandonedPollLosesNoLog(t *testing.T) {
 }
 
 func TestFilterThatIsFarBehindAdvancesInSteps(t *testing.T) {
-	f := startFilterTest(t)
+	chainfixture.RunFromVersion2(t, checkFilterThatIsFarBehindAdvancesInSteps)
+}
+
+func checkFilterThatIsFarBehindAdvancesInSteps(t *testing.T, version chain.ProtocolVersion) {
+	f := startFilterTest(t, version)
 	id := f.install(map[string]any{})
 	f.addBlocks(1)
 	f.branch.SealUntil(maxScannedBlockCount + 2)

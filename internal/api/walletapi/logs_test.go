@@ -49,7 +49,11 @@ func describeLogs(logs ...types.Log) (descriptions []string) {
 
 // Blocks 1 and 2 are outside the view, so a filter with parties reads their listings, and any other scans them.
 func TestLogsAreTheSameFromListingsScansAndIndexes(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkLogsAreTheSameFromListingsScansAndIndexes)
+}
+
+func checkLogsAreTheSameFromListingsScansAndIndexes(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	for block := 1; block <= 6; block++ {
 		if block != 2 {
 			node.addEvents(firstEmitter, 1, 2)
@@ -93,8 +97,12 @@ func TestLogsAreTheSameFromListingsScansAndIndexes(t *testing.T) {
 }
 
 func TestRangeWithTooManyLogsNamesAShorterOne(t *testing.T) {
+	chainfixture.RunFromVersion2(t, checkRangeWithTooManyLogsNamesAShorterOne)
+}
+
+func checkRangeWithTooManyLogsNamesAShorterOne(t *testing.T, version chain.ProtocolVersion) {
 	const logsPerPayment = 1000
-	node := startVersion2Node(t)
+	node := startNodeOfVersion(t, version)
 	for _, logCount := range []int{logsPerPayment, maxLogCount + logsPerPayment} {
 		for range logCount / logsPerPayment {
 			node.addEvents(firstEmitter, make([]byte, logsPerPayment)...)
@@ -108,7 +116,11 @@ func TestRangeWithTooManyLogsNamesAShorterOne(t *testing.T) {
 }
 
 func TestScanOfTooManyBlocksIsRefusedBeforeAnyRead(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkScanOfTooManyBlocksIsRefusedBeforeAnyRead)
+}
+
+func checkScanOfTooManyBlocksIsRefusedBeforeAnyRead(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	node.branch.SealUntil(maxScannedBlockCount + 2)
 	node.publish()
 	node.requireCallError(jsonrpc.CodeInvalidParams, fmt.Sprintf("[0x0, %#x]", maxScannedBlockCount-1),
@@ -119,7 +131,11 @@ func TestScanOfTooManyBlocksIsRefusedBeforeAnyRead(t *testing.T) {
 }
 
 func TestLogsSubscriptionHasEachFinalLogOnce(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkLogsSubscriptionHasEachFinalLogOnce)
+}
+
+func checkLogsSubscriptionHasEachFinalLogOnce(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	logs := make(chan types.Log, 8)
 	filter := ethereum.FilterQuery{Topics: [][]common.Hash{nil, {getTopic(2)}}}
 	subscription, err := node.getEthereumClient().SubscribeFilterLogs(t.Context(), filter, logs)
@@ -155,7 +171,11 @@ func FuzzParseTopics(f *testing.F) {
 }
 
 func TestLogsSubscriptionThatStartsInABriefOutageOmitsNoBlock(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkLogsSubscriptionThatStartsInABriefOutageOmitsNoBlock)
+}
+
+func checkLogsSubscriptionThatStartsInABriefOutageOmitsNoBlock(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	node.SetFreshness(chainview.Freshness{Recent: true})
 	logs := make(chan types.Log, 8)
 	subscription, err := node.getEthereumClient().SubscribeFilterLogs(t.Context(), ethereum.FilterQuery{}, logs)
@@ -177,7 +197,11 @@ func TestLogsSubscriptionThatStartsInABriefOutageOmitsNoBlock(t *testing.T) {
 
 // Such a node cannot tell the blocks before the subscription from those after it.
 func TestLogsSubscriptionIsRefusedOnAnOldView(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkLogsSubscriptionIsRefusedOnAnOldView)
+}
+
+func checkLogsSubscriptionIsRefusedOnAnOldView(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	for _, freshness := range []chainview.Freshness{{}, {Provisional: true, Recent: true, Behind: true}} {
 		node.SetFreshness(freshness)
 		node.requireCallError(jsonrpc.CodeUnavailable, "stale", "eth_subscribe", "logs", map[string]any{})

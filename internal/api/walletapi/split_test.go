@@ -11,8 +11,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
-func startVersion2Node(t *testing.T) *testNode {
+func startNodeOfVersion(t *testing.T, version chain.ProtocolVersion) *testNode {
 	node := newTestNode(t)
+	node.network = chainfixture.NewNetworkOfVersion(1, version)
 	node.branch = node.network.NewBranch()
 	node.Backend = chainfixture.NewBackend(node.branch)
 	node.serve(node)
@@ -20,7 +21,11 @@ func startVersion2Node(t *testing.T) *testNode {
 }
 
 func TestBothProofsDiscloseTheTransfersOfASplit(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkBothProofsDiscloseTheTransfersOfASplit)
+}
+
+func checkBothProofsDiscloseTheTransfersOfASplit(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	node.addPayment()
 	batch := node.branch.AddSplit(0, 1,
 		chainfixture.Transfer{Sender: 0, Receiver: 2, Value: 80, Memo: []byte("order 7")},
@@ -38,7 +43,11 @@ func TestBothProofsDiscloseTheTransfersOfASplit(t *testing.T) {
 }
 
 func TestListingShowsEachPartyItsOwnTransfers(t *testing.T) {
-	node := startVersion2Node(t)
+	chainfixture.RunFromVersion2(t, checkListingShowsEachPartyItsOwnTransfers)
+}
+
+func checkListingShowsEachPartyItsOwnTransfers(t *testing.T, version chain.ProtocolVersion) {
+	node := startNodeOfVersion(t, version)
 	const sender, feePayer, seller, courier = 0, 1, 2, 3
 	node.branch.AddSplit(sender, feePayer,
 		chainfixture.Transfer{Sender: sender, Receiver: seller, Value: 80, Memo: []byte{0xab}},

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
@@ -24,6 +25,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/objectstore"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // uploadChain returns a storage with the blocks up to 30 and no index. Each object has two finality signatures if
@@ -332,7 +334,12 @@ func TestLinkedHeightVouchesForNoBlockOfAnotherGeneration(t *testing.T) {
 
 func TestEnvelopesAreIndexedAndServedFromTheStorage(t *testing.T) {
 	t.Parallel()
-	final := archivetest.NewChainWithSplits(t, 30)
+	chainfixture.RunFromVersion2(t, checkEnvelopesAreIndexedAndServedFromTheStorage)
+}
+
+func checkEnvelopesAreIndexedAndServedFromTheStorage(t *testing.T, version chain.ProtocolVersion) {
+	t.Parallel()
+	final := archivetest.NewChainWithSplits(t, 30, version)
 	replaced := openReplacedProducer(t, final, uploadChain(t, final, true).newOptions(final, 5))
 	require.NoError(t, replaced.cold.indexStoredBlocks(t.Context()))
 	final.CheckReader(t, replaced, 1, 25)

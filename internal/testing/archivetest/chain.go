@@ -91,8 +91,9 @@ func fillChain(t testing.TB, built *Chain, height, forkBlock int, beginFork func
 
 // NewChainWithSplits returns a chain in which each block has a sponsored payment with several transfers, and a plain
 // one.
-func NewChainWithSplits(t testing.TB, height uint64) *Chain {
+func NewChainWithSplits(t testing.TB, height uint64, version chain.ProtocolVersion) *Chain {
 	built := newEmptyChain(t)
+	built.Network = chainfixture.NewNetworkOfVersion(1, version)
 	branch := built.Network.NewBranch()
 	for number := range height {
 		branch.AddSplit(0, 1,

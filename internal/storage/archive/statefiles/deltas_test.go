@@ -18,9 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/testing/faultydisk"
 )
 
@@ -106,7 +108,13 @@ func (n *deltaNode) requireDeltas(expected ...string) {
 
 func TestStartAppliesDeltasAndContinuesThem(t *testing.T) {
 	t.Parallel()
-	for _, final := range []*archivetest.Chain{archivetest.NewChain(t, 30), archivetest.NewChainWithSplits(t, 30)} {
+	chainfixture.RunFromVersion2(t, checkStartAppliesDeltasAndContinuesThem)
+}
+
+func checkStartAppliesDeltasAndContinuesThem(t *testing.T, version chain.ProtocolVersion) {
+	t.Parallel()
+	chains := []*archivetest.Chain{archivetest.NewChain(t, 30), archivetest.NewChainWithSplits(t, 30, version)}
+	for _, final := range chains {
 		node := startDeltaNode(t, final, t.TempDir(), 1).saveDeltas(3, 6).advance(8)
 		require.NoError(t, node.SaveSnapshot(t.Context(), node.source))
 		node.saveDeltas(10, 14).advance(17).requireDeltas("6-10", "10-14")
@@ -152,7 +160,12 @@ func TestDamagedDeltaCostsOnlyAReplay(t *testing.T) {
 
 func TestWrongStateChecksumCostsOnlyAReplay(t *testing.T) {
 	t.Parallel()
-	node := startDeltaNode(t, archivetest.NewChainWithSplits(t, 30), t.TempDir(), 1).saveDeltas(5, 10)
+	chainfixture.RunFromVersion2(t, checkWrongStateChecksumCostsOnlyAReplay)
+}
+
+func checkWrongStateChecksumCostsOnlyAReplay(t *testing.T, version chain.ProtocolVersion) {
+	t.Parallel()
+	node := startDeltaNode(t, archivetest.NewChainWithSplits(t, 30, version), t.TempDir(), 1).saveDeltas(5, 10)
 	restarted := node.restart(1, func(directory string) {
 		path := filepath.Join(directory, node.listDeltas()[1].formatName())
 		contents, err := os.ReadFile(path)
@@ -253,7 +266,12 @@ func TestDeltaSurvivesEachFaultAtEveryOperation(t *testing.T) {
 
 func TestSeededFaultsAndCorruptionLeaveTheStateExact(t *testing.T) {
 	t.Parallel()
-	chains := []*archivetest.Chain{archivetest.NewChain(t, 30), archivetest.NewChainWithSplits(t, 30)}
+	chainfixture.RunFromVersion2(t, checkSeededFaultsAndCorruptionLeaveTheStateExact)
+}
+
+func checkSeededFaultsAndCorruptionLeaveTheStateExact(t *testing.T, version chain.ProtocolVersion) {
+	t.Parallel()
+	chains := []*archivetest.Chain{archivetest.NewChain(t, 30), archivetest.NewChainWithSplits(t, 30, version)}
 	appliedCount := 0
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))

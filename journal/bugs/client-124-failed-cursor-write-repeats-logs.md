@@ -8,5 +8,5 @@
 
 **Test.** `TestPollWhoseCursorIsNotStoredDeliversItsLogsOnce`. `TestFilterLosesNoLogToAFailure` had required the answer after a failed write; that step is gone.
 
-**Open.** The finder's script still showed one of 160 listeners with four repeated deposits, in eight cuts. The likely cause is a cut between the answer and its confirmation, which `TestKnownIssueLostConfirmationRepeatsLogs` shows. The producers cannot tell that from an answer that was lost.
+**Open.** The finder's script still showed two of 160 listeners with repeated deposits in eight cuts, as many as before. The likely cause is a cut between the answer and its confirmation, which `TestKnownIssueLostConfirmationRepeatsLogs` shows. The producers cannot tell that from an answer that was lost.
 viem was exact on df36867a, where it kept the position itself. The filters stay, because client-94 repeated ethers' deposits without any fault. Left to try: answer viem's `eth_newFilter` with an error, on which it falls back, if its calls can be told from ethers'.

@@ -307,6 +307,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | api-50 | fixed | [an intent ID served as a second transaction hash](bugs/api-50-intent-id-is-a-second-hash.md) |
 | api-51 | fixed | [the payer of a hold read its capture as a payment to itself](bugs/api-51-capture-reads-as-income.md) |
 | api-55 | fixed | [a crowded response budget was exceeded, and closed a client that read](bugs/api-55-crowded-response-budget.md) |
+| api-56 | fixed | [during a flood, honest payments out of nonce order waited 2 to 4 s or were refused](bugs/api-56-flood-probe-holds-its-predecessor.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](bugs/client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](bugs/client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](bugs/client-3-till-skips-sale.md) |

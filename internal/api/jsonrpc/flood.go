@@ -24,8 +24,9 @@ const (
 	// floodMeterDivisor keeps the meter below the waste that a limited flood still causes.
 	floodMeterDivisor = 8
 	// pauseCost is what a round trip costs beside its calls, in calls: their signatures are not checked in bulk.
-	pauseCost     = 3
-	probeTimeout  = 2 * time.Second
+	pauseCost = 3
+	// probeTimeout and maxFloodPause together stay below the time for which a probe may wait for the next call's nonce.
+	probeTimeout  = 200 * time.Millisecond
 	maxFloodPause = time.Second
 	// maxPausedCount small batches take about half of the default budget of request bytes.
 	maxPausedCount = 4096

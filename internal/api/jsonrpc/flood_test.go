@@ -109,3 +109,21 @@ func TestFloodOfSmallRequestsIsLimitedAndDelaysNoUsefulPayment(t *testing.T) {
 		})
 	}
 }
+
+// The first payment of a batch may be ahead of its nonce, and then has no outcome before the second is submitted.
+func TestProbeThatWaitsForItsPredecessorHoldsItOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const client = "192.0.2.1"
+		server := &floodedServer{Server: NewServer(Options{}), t: t}
+		defer server.endDraining()
+		var parked []*Call
+		server.HandlePayments(access.RulePublic, func(calls []*Call) {
+			if parked = append(parked, calls...); len(parked) == 2 {
+				parked[1].Finish(nil, nil)
+				parked[0].Finish(nil, nil)
+			}
+		}, "useful")
+		server.clients.getRates(netip.MustParseAddr(client)).waste.floodEndsAt.Store(new(time.Now().Add(floodDuration)))
+		assert.Less(t, server.postBatch(client, "useful", 2), 500*time.Millisecond)
+	})
+}

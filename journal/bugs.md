@@ -253,7 +253,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-69 | fixed | [one payment could pay for the expiry keys of a whole abandoned chain](bugs/promise-69-stale-expiry-keys.md) |
 | promise-70 | fixed | [a survivor went solo while the log was delivering committed entries](bugs/promise-70-survivor-leaves-a-delivering-log.md) |
 | promise-71 | **open** | [a backlog of large payments drains slowly](bugs/promise-71-slow-drain-of-large-payments.md) |
-| promise-72 | fixed | [a log that became slow starved the large payments](bugs/promise-72-slow-log-starves-large-payments.md) |
+| promise-72 | **open** | [a log that became slow starved the large payments](bugs/promise-72-slow-log-starves-large-payments.md) |
 | promise-73 | **open** | [a follower that resumed from a pause under 1 s voided preconfirmations that the log held](bugs/promise-73-short-pause.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |

@@ -1,6 +1,6 @@
 # promise-72: a log that became slow starved the large payments
 
-**Found by** a model testing the new flow control. df36867a does not have it. **Fixed.**
+**Found by** a model testing the new flow control. df36867a does not have it. **Partly fixed.**
 
 **Symptom.** Under 1.5 MB/s of small payments, a round trip of 100 ms between the gateways and the brokers kept every large payment waiting for 7 to 23 s.
 
@@ -12,4 +12,6 @@
 
 **Test.** `TestLogThatBecomesSlowStarvesNoLargePayment` failed before the fix.
 
-**Cost.** In that state a leader sequences one large payment per round trip of the log, until the window has a new sample. df36867a took about 6 MiB/s.
+**Open.** In that state a leader sequences one large payment per round trip of the log, until the window has a new sample. df36867a took about 6 MiB/s.
+The finder's script passes, but with bursts of 32 it saw 58 of 288 large payments miss. `TestKnownIssueLogThatBecomesSlowTakesOneLargePaymentPerRoundTrip` is expected to fail.
+Left to try: sample the round trip from messages with no large payment before them. That may take a queue of small payments for distance, and then let large ones keep the link full, so it needs the congestion seeds.

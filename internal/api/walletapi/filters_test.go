@@ -218,7 +218,7 @@ func checkLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T, version chain.P
 }
 
 func TestKnownIssueLostConfirmationRepeatsLogs(t *testing.T) {
-	f := startFilterTest(t)
+	f := startFilterTest(t, chain.ProtocolVersion2)
 	id := f.install(map[string]any{})
 	f.addBlocks(1)
 	var cutCursors testCursors

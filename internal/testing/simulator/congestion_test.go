@@ -53,9 +53,8 @@ func TestLargeBurstOnLimitedLinksDelaysNoSmallPayment(t *testing.T) {
 	s.end()
 }
 
-// The small payments keep so many bytes in transit that the log's window never has room.
-func TestLogThatBecomesSlowStarvesNoLargePayment(t *testing.T) {
-	t.Parallel()
+// newSlowLogScenario keeps so many small payments in transit that the log's window never has room.
+func newSlowLogScenario(t *testing.T) scenario {
 	s := newScenario(t, 1, func(parameters *settings) {
 		*parameters = newCongestionSettings(defaultProducerCount, 100, 30, 3900)
 		parameters.linkBytesPerSecond, parameters.turnLength = 0, 100
@@ -63,13 +62,31 @@ func TestLogThatBecomesSlowStarvesNoLargePayment(t *testing.T) {
 	s.advance(2 * time.Second)
 	s.addLinkFault("delay", linkFault{from: s.gateways, to: s.brokers, isTwoWay: true, delay: 50 * millisecond})
 	s.advance(time.Second)
-	for range 4 {
-		burst := s.submitLargeBurst(s.drawNode(s.gateways), 2)
-		s.advance(3 * time.Second)
-		for _, p := range burst {
-			require.True(t, p.isFinal(), "large payment %s", p)
-		}
+	return s
+}
+
+// findLateLargePayments returns an error unless a burst of count large payments is final after 3 s.
+func (s scenario) findLateLargePayments(count int) error {
+	burst := s.submitLargeBurst(s.drawNode(s.gateways), count)
+	s.advance(3 * time.Second)
+	if late := slices.DeleteFunc(burst, (*payment).isFinal); len(late) > 0 {
+		return fmt.Errorf("%d of %d large payments are not final after 3 s", len(late), count)
 	}
+	return nil
+}
+
+func TestLogThatBecomesSlowStarvesNoLargePayment(t *testing.T) {
+	t.Parallel()
+	s := newSlowLogScenario(t)
+	for range 4 {
+		require.NoError(t, s.findLateLargePayments(2))
+	}
+}
+
+func TestKnownIssueLogThatBecomesSlowTakesOneLargePaymentPerRoundTrip(t *testing.T) {
+	t.Parallel()
+	s := newSlowLogScenario(t)
+	knownbug.ExpectFailure(t, "promise-72", func() error { return s.findLateLargePayments(48) })
 }
 
 func TestSoloChainMergesAtTheRateOfItsLink(t *testing.T) {

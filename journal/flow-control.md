@@ -58,3 +58,11 @@ So a cost at the peak is neither shown nor excluded. At 3,000/s the p99 was 9.3,
 - promise-71: after a burst, a load of only large payments on 70 Mbit/s can take more than 5 s to drain. The leader's queue is first in, first out, and nothing refuses the excess early.
 - A link that slows down fourfold still costs an election, because statuses follow up to 50 ms of entries at the old rate. That needs step F.
 - crash-47 and crash-52 need the admission.
+
+## Later changes
+
+- A window counts at most 100 ms above its least round trip of the last 10 to 20 s. Without that cap, "slow producer links" failed 2 of 12 seeds. A route that suddenly gets over 250 ms longer is used fully only after that time.
+- The log always has room for one large payment ([promise-72](bugs/promise-72-slow-log-starves-large-payments.md)).
+- A tester measured a cost at a round trip of 150 ms: bursts of 900 kB of small payments had a p50 of 412 ms, and 280 ms on df36867a.
+- Not examined, also in df36867a: a node on a link of 14 Mbit/s falls steadily behind a chain of 7.5 Mbit/s after a pause of 5 s.
+- One status can carry up to 800 kB of older votes (loss-15), so a control link must not replace it by a newer one.

@@ -36,12 +36,14 @@ var congestionTriggers = []congestionTrigger{
 		c.runFault(4*time.Second, c.applyToEach(c.drawSubset(c.producers, c.getQuorumSize()), (*node).stop))
 	}},
 	{"pause of the brokers", func(c *cluster) { c.runFault(2*time.Second, c.applyToEach(c.brokers, (*node).pause)) }},
-	{"slow producer links", func(c *cluster) {
-		c.setEgressRate(c.producers, c.linkBytesPerSecond/4)
-		c.runFault(2*time.Second, func() { c.setEgressRate(c.producers, c.linkBytesPerSecond) })
-	}},
+	slowLinksTrigger,
 	burstTrigger,
 }
+
+var slowLinksTrigger = congestionTrigger{"slow producer links", func(c *cluster) {
+	c.setEgressRate(c.producers, c.linkBytesPerSecond/4)
+	c.runFault(2*time.Second, func() { c.setEgressRate(c.producers, c.linkBytesPerSecond) })
+}}
 
 var burstTrigger = congestionTrigger{"burst of large payments", func(c *cluster) {
 	const burstCount = 64

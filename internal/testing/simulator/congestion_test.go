@@ -121,6 +121,15 @@ func TestKnownIssueBacklogOfLargePaymentsDrainsSlowly(t *testing.T) {
 	knownbug.ExpectFailure(t, "promise-71", func() error { return s.findViolation(0, "payments were confirmed within") })
 }
 
+func TestKnownIssueBacklogOutlastsASlowdownOfTheLinks(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		*parameters = newCongestionSettings(defaultProducerCount, 70, 50, 12_000)
+	})
+	s.runTrigger(slowLinksTrigger)
+	knownbug.ExpectFailure(t, "promise-74", func() error { return s.findViolation(0, "payments were confirmed within") })
+}
+
 // The isolated producer takes large payments faster than the links can later carry them to the others and to the log.
 func TestKnownIssueAbandonedBacklogOutlastsItsPromise(t *testing.T) {
 	t.Parallel()

@@ -255,6 +255,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-71 | **open** | [a backlog of large payments drains slowly](bugs/promise-71-slow-drain-of-large-payments.md) |
 | promise-72 | **open** | [a log that became slow starved the large payments](bugs/promise-72-slow-log-starves-large-payments.md) |
 | promise-73 | **open** | [a follower that resumed from a pause under 1 s voided preconfirmations that the log held](bugs/promise-73-short-pause.md) |
+| promise-74 | **open** | [the backlog of a slowdown of the links outlasts it by over 5 s](bugs/promise-74-backlog-outlasts-a-slowdown.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](bugs/api-3-fee-while-loading.md) |

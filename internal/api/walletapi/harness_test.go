@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -219,7 +220,7 @@ func (n *testNode) ListPayments(_ context.Context, address common.Address, from 
 			}
 			return nil, chainview.ErrPruned
 		}
-		if isInRange && record.Payment.HasParty(address) && record.Status == chainview.StatusFinal && len(page) < limit {
+		if isInRange && history.IsIndexedUnder(record.Payment, address) && record.Status == chainview.StatusFinal && len(page) < limit {
 			page = append(page, record)
 		}
 	}

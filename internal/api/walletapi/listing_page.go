@@ -33,7 +33,9 @@ type listingPage struct {
 	paymentCount int
 	last         *chainview.PaymentRecord
 	hasMore      bool
-	// request has no deadline, so that every page makes progress. It serves until the page has a payment.
+	// lastRead is last, or a later record of the index that the listing omits.
+	lastRead *chainview.PaymentRecord
+	// request has no deadline, so that every page makes progress. It serves until lastRead is set.
 	request *chainview.Request
 	// timedRequest ends at deadline.
 	timedRequest *chainview.Request
@@ -42,7 +44,7 @@ type listingPage struct {
 	roundStart   time.Time
 }
 
-// readPayments fills the page. Once it has a payment, those that are late or out of reach count as more, as do
+// readPayments fills the page. Once it has read a payment, those that are late or out of reach count as more, as do
 // pruned ones in descending order. They are an error on the page that would start with them.
 func (p *listingPage) readPayments(request *chainview.Request) error {
 	p.deadline = request.ArrivalTime.Add(pageTimeout)
@@ -57,15 +59,16 @@ func (p *listingPage) readPayments(request *chainview.Request) error {
 	err := readRounds()
 	isPartial := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, chainview.ErrUnavailable) ||
 		p.query.isDescending && errors.Is(err, chainview.ErrPruned)
-	if isPartial && p.paymentCount > 0 {
-		p.hasMore = true
+	if isPartial && p.lastRead != nil {
+		// The cursor passes the omitted records, so that no number of them blocks the listing.
+		p.last, p.hasMore = p.lastRead, true
 		return nil
 	}
 	return err
 }
 
 func (p *listingPage) getRequest() *chainview.Request {
-	if p.paymentCount == 0 {
+	if p.lastRead == nil {
 		return p.request
 	}
 	return p.timedRequest
@@ -90,6 +93,10 @@ func (p *listingPage) startRound(maxCount int) int {
 // addPayments sets hasMore if one of records does not fit.
 func (p *listingPage) addPayments(records []chainview.PaymentRecord) error {
 	for _, record := range records {
+		if !record.Payment.IsListedUnder(p.query.address) {
+			p.lastRead = &record
+			continue
+		}
 		if p.hasMore = p.paymentCount == p.query.pageSize || len(p.buffer) >= maxPageBytes; p.hasMore {
 			break
 		}
@@ -98,13 +105,14 @@ func (p *listingPage) addPayments(records []chainview.PaymentRecord) error {
 			return err
 		}
 		p.buffer, p.last = appendListedPayment(appendSeparator(p.buffer), p.query.address, &record, baseFee), &record
+		p.lastRead = p.last
 		p.paymentCount++
 	}
 	return nil
 }
 
 func (p *listingPage) readRoundsForward() error {
-	for start := p.query.start; ; start = (chain.Slot{Block: p.last.Slot.Block, Index: p.last.Slot.Index + 1}) {
+	for start := p.query.start; ; start = (chain.Slot{Block: p.lastRead.Slot.Block, Index: p.lastRead.Slot.Index + 1}) {
 		if err := p.getRequest().Err(); err != nil {
 			return err
 		}
@@ -125,7 +133,7 @@ func (p *listingPage) readRoundsBackward() error {
 		if err := p.getRequest().Err(); err != nil {
 			return err
 		}
-		limit := p.startRound(p.query.pageSize - p.paymentCount)
+		limit := p.startRound(max(1, p.query.pageSize-p.paymentCount))
 		found, err := p.api.backend.FindPageStart(p.getRequest(), p.query.address, end, limit)
 		if err != nil {
 			return err
@@ -147,8 +155,14 @@ func (p *listingPage) readRoundsBackward() error {
 		}
 		if end = start; len(records) < limit || p.paymentCount == p.query.pageSize {
 			older, err := p.api.listRange(p.getRequest(), p.query, p.query.start, start, 1)
-			p.hasMore = len(older) > 0
-			return err
+			if err != nil || len(older) == 0 {
+				return err
+			}
+			// If the listing omits the oldest record, further rounds search for one that it includes.
+			if older[0].Payment.IsListedUnder(p.query.address) {
+				p.hasMore = true
+				return nil
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -74,4 +75,35 @@ func TestHoldIDThatLooksLikeAnAddressMakesNoParty(t *testing.T) {
 	require.Equal(t, []common.Address{receiver}, filter.selectParties())
 	filter.emitters, filter.topics[0] = nil, []common.Hash{effects.TransferTopic}
 	require.Equal(t, []common.Address{receiver}, filter.selectParties())
+}
+
+// The producers list a hold under its ID too, as those of df36867a do.
+func TestListingOmitsAHoldWhoseIDIsTheAddress(t *testing.T) {
+	node, ofReceiver := startPrivateNode(t, chainfixture.NewNetwork(1))
+	event := newHoldEvent("HoldAuthorized", sender, common.BytesToHash(receiver[:]), common.Address{9})
+	var ownHashes []string
+	for _, isOwn := range []bool{false, false, false, true, false, true, true, false, false, false} {
+		if isOwn {
+			own := node.addFinalEffects([]effects.Transfer{{From: sender, To: receiver}}, event)
+			ownHashes = append(ownHashes, own.Hash.Hex())
+		} else {
+			node.addFinalEffects(nil, event)
+		}
+	}
+	for _, order := range []string{"asc", "desc"} {
+		for pageSize := 1; pageSize <= len(ownHashes)+1; pageSize++ {
+			options := map[string]any{"order": order, "limit": pageSize}
+			var hashes []string
+			for hasMore := true; hasMore; {
+				page := callMethod(t, ofReceiver, "zanzibar_listPayments", receiver, options)
+				require.NotEmpty(t, page.Get("payments").Array(), "hasMore has disclosed an omitted payment")
+				for _, hash := range page.Get("payments.#.hash").Array() {
+					hashes = append(hashes, hash.Str)
+				}
+				options["cursor"], hasMore = page.Get("cursor").Str, page.Get("hasMore").Bool()
+			}
+			require.Equal(t, ownHashes, hashes, "order %s, limit %d", order, pageSize)
+		}
+		slices.Reverse(ownHashes)
+	}
 }

@@ -107,7 +107,7 @@ func listRecentPayments(
 	}
 	var payments []*PaymentDetails
 	for _, record := range slices.Backward(records) {
-		if record.Slot.Compare(end) < 0 {
+		if record.Slot.Compare(end) < 0 && record.Payment.IsListedUnder(address) {
 			payments = append(payments, describePayment(&record))
 		}
 	}

@@ -88,6 +88,11 @@ func (p *Payment) HasParty(address common.Address) bool {
 	return false
 }
 
+// IsListedUnder reports whether address is a party or a contract of the payment. The ID of a hold is neither.
+func (p *Payment) IsListedUnder(address common.Address) bool {
+	return p.HasParty(address) || p.Effects != nil && slices.Contains(slices.Collect(p.Effects.Contracts()), address)
+}
+
 func (p *Payment) getPlainTransfer() effects.Transfer {
 	return effects.Transfer{From: p.Sender, To: p.To, Value: p.Value, Memo: p.Memo}
 }

@@ -243,6 +243,7 @@ type Backend interface {
 	// GetVoids returns the void marks of the blocks fromBlock to toBlock of view, in order.
 	GetVoids(ctx context.Context, view *View, fromBlock, toBlock uint64) ([]Void, error)
 	// ListPayments returns up to limit final payments from or to address, at or after from, in chain order.
+	// They include holds whose ID is address, so a caller that shows them checks chain.Payment.IsListedUnder.
 	ListPayments(ctx context.Context, address common.Address, from chain.Slot, limit int) ([]PaymentRecord, error)
 	// FindPageStart returns the slot from which ListPayments gives the last limit retained payments of address before
 	// end, which is at most the first slot after a final block. It returns end if there is none.

@@ -37,10 +37,38 @@ const HoldIDTopic = 2
 func (e *Event) Accounts() iter.Seq[common.Address] {
 	return func(yield func(common.Address) bool) {
 		for index := 1; index < len(e.Topics); index++ {
-			address := common.BytesToAddress(e.Topics[index][:])
-			isAddress := address != common.Address{} && common.BytesToHash(address[:]) == e.Topics[index]
+			address, isAddress := e.convertTopic(index)
 			isHoldID := index == HoldIDTopic && e.Address == contract.HoldsAddress
 			if isAddress && !isHoldID && !yield(address) {
+				return
+			}
+		}
+	}
+}
+
+// ConvertHoldID returns the ID in the event of a hold, if it has the form of an address other than zero.
+func (e *Event) ConvertHoldID() (_ common.Address, isAddress bool) {
+	if e.Address != contract.HoldsAddress || len(e.Topics) <= HoldIDTopic {
+		return common.Address{}, false
+	}
+	return e.convertTopic(HoldIDTopic)
+}
+
+func (e *Event) convertTopic(index int) (_ common.Address, isAddress bool) {
+	address := common.BytesToAddress(e.Topics[index][:])
+	return address, address != common.Address{} && common.BytesToHash(address[:]) == e.Topics[index]
+}
+
+// Contracts yields the assets of the transfers and the addresses of the events. Some may repeat.
+func (e *Effects) Contracts() iter.Seq[common.Address] {
+	return func(yield func(common.Address) bool) {
+		for index := range e.Transfers {
+			if !e.Transfers[index].IsNative() && !yield(e.Transfers[index].Asset) {
+				return
+			}
+		}
+		for index := range e.Events {
+			if !yield(e.Events[index].Address) {
 				return
 			}
 		}

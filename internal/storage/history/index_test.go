@@ -14,6 +14,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
@@ -223,4 +224,14 @@ func TestIntentIDIsIndexedLikeAHash(t *testing.T) {
 		require.Contains(t, builder.ends, item{getSuffixKey(hash), 7})
 	}
 	require.Len(t, builder.addresses, 1, "the sender and the fee payer are one address")
+}
+
+// A gateway of df36867a reads the logs of a hold from the index of its ID.
+func TestHoldIsIndexedButNotListedUnderItsID(t *testing.T) {
+	id := common.Address{19: 7}
+	event := effects.Event{Address: contract.HoldsAddress, Topics: []common.Hash{{1}, {}, common.BytesToHash(id[:])}}
+	payment := &chain.Payment{Effects: &effects.Effects{Events: []effects.Event{event}}}
+	require.True(t, IsIndexedUnder(payment, id))
+	require.False(t, payment.IsListedUnder(id))
+	require.True(t, payment.IsListedUnder(contract.HoldsAddress))
 }

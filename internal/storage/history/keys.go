@@ -188,6 +188,7 @@ func buildItemsAtPace(block *chain.Block, pace Pace) []item {
 }
 
 // listIndexedAddresses yields the parties of payment, its assets, and the addresses of its events. Some may repeat.
+// It also yields the IDs of holds that have the form of an address, by which a gateway of df36867a finds their logs.
 func listIndexedAddresses(payment *chain.Payment) iter.Seq[common.Address] {
 	return func(yield func(common.Address) bool) {
 		for party := range payment.Parties() {
@@ -198,21 +199,22 @@ func listIndexedAddresses(payment *chain.Payment) iter.Seq[common.Address] {
 		if payment.Effects == nil {
 			return
 		}
-		for index := range payment.Effects.Transfers {
-			asset := payment.Effects.Transfers[index].Asset
-			if asset != (common.Address{}) && !yield(asset) {
+		for address := range payment.Effects.Contracts() {
+			if !yield(address) {
 				return
 			}
 		}
 		for index := range payment.Effects.Events {
-			if !yield(payment.Effects.Events[index].Address) {
+			id, isAddress := payment.Effects.Events[index].ConvertHoldID()
+			if isAddress && !yield(id) {
 				return
 			}
 		}
 	}
 }
 
-// IsIndexedUnder reports whether the listing of address includes payment.
+// IsIndexedUnder reports whether the index of address includes payment. Clients see only the payments with
+// chain.Payment.IsListedUnder.
 func IsIndexedUnder(payment *chain.Payment, address common.Address) bool {
 	for indexed := range listIndexedAddresses(payment) {
 		if indexed == address {

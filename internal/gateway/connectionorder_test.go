@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,9 +12,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // orderTest is a gateway with a large payment of connection 1, whose receiver is no party to any other payment.
@@ -114,4 +117,95 @@ func TestAccountNonceDoesNotOutdateTheRefusalOfANonceKey(t *testing.T) {
 	g.refuse(p, wire.RefusalNonceTooHigh)
 	g.refuse(p, wire.RefusalNonceTooHigh)
 	require.Equal(t, stageDone, p.stage, "the payment is sent again until its call ends")
+}
+
+// signCall returns a payment to a function of the chain.
+func (g *orderTest) signCall(sender uint64) *chain.Payment {
+	return g.network.SignPayment(sender, 0, contract.HoldsAddress, 0, nil)
+}
+
+func (g *orderTest) signTransfer(sender uint64) *chain.Payment {
+	return g.network.SignPayment(sender, 0, common.Address{1}, 1, nil)
+}
+
+// The later payment may revoke what the large one provides.
+func TestPaymentDoesNotPassASmallOneThatNeedsAnotherCopy(t *testing.T) {
+	for _, isFirstACall := range []bool{true, false} {
+		g := newOrderTest()
+		signFirst, signSecond := g.signCall, g.signTransfer
+		if !isFirstACall {
+			signFirst, signSecond = signSecond, signFirst
+		}
+		first := g.submit(signFirst(2), 1)
+		second := g.submit(signSecond(3), 1)
+		foreign := g.submit(g.signCall(4), 2)
+		require.Equal(t, []stage{stageSent, stageQueued, stageSent}, []stage{first.stage, second.stage, foreign.stage})
+
+		g.sequence(g.large)
+		third := g.submit(g.signTransfer(5), 1)
+		g.refuse(first, wire.RefusalFailed)
+		require.Equal(t, []stage{stageSent, stageQueued, stageQueued}, []stage{first.stage, second.stage, third.stage})
+		g.refuse(first, wire.RefusalFailed)
+		require.Equal(t, []stage{stageDone, stageSent, stageSent}, []stage{first.stage, second.stage, third.stage})
+		require.Zero(t, g.tracker.dependencies.overtakingCount)
+	}
+}
+
+func TestPlainTransfersPassALargePaymentTogether(t *testing.T) {
+	g := newOrderTest()
+	first := g.submit(g.signTransfer(2), 1)
+	second := g.submit(g.signTransfer(3), 1)
+	require.Equal(t, []stage{stageSent, stageSent}, []stage{first.stage, second.stage})
+}
+
+// submitBehindOvertaking returns an overtaking payment and the next one of its connection. All calls are long.
+func (g *orderTest) submitBehindOvertaking() (overtaking, next *payment) {
+	calls := []*chain.Payment{g.signCall(2), g.signCall(3)}
+	for _, content := range append(calls, g.large) {
+		g.Submit(g.now, &chainview.Submission{Payment: content, Timeout: time.Minute, ConnectionID: 1})
+	}
+	g.deliver(&wire.Refusals{})
+	return g.tracker.byHash[calls[0].Hash], g.tracker.byHash[calls[1].Hash]
+}
+
+func (g *orderTest) advanceTime(duration time.Duration) {
+	for end := g.now + g.genesis.Scale(duration); g.now <= end; {
+		g.deliver(&wire.Refusals{})
+	}
+}
+
+// The later payment may have the nonce or the funds for which its predecessor is parked.
+func TestWaitForAParkedOvertakingPaymentIsShort(t *testing.T) {
+	g := newOrderTest()
+	overtaking, next := g.submitBehindOvertaking()
+	g.deliver(&wire.Refusals{Parked: []wire.ParkedPayment{{Hash: overtaking.Hash, Sender: overtaking.Sender}}})
+	g.advanceTime(parkedOrderWait)
+	require.Equal(t, stageSent, next.stage)
+}
+
+func TestPaymentKeepsItsOrderBehindASlowLargePayment(t *testing.T) {
+	g := newOrderTest()
+	_, next := g.submitBehindOvertaking()
+	g.advanceTime(maxOrderWait * 9 / 10)
+	require.Equal(t, stageQueued, next.stage)
+	g.advanceTime(maxOrderWait / 5)
+	require.Contains(t, []stage{stageQueued, stageSent}, next.stage, "the wait causes no refusal")
+	knownbug.ExpectFailure(t, "api-53", func() error {
+		if next.stage == stageSent {
+			return errors.New("after maxOrderWait, a payment passes a small one that may need another copy")
+		}
+		return nil
+	})
+}
+
+// A large payment passes the largeWindow, so it follows the small ones of the same step in the queue.
+func TestLargePaymentDoesNotWaitForALaterOne(t *testing.T) {
+	g := newOrderTest()
+	g.sequence(g.large)
+	large := g.network.SignPayment(1, 1, common.Address{9}, 1, make([]byte, wire.LargePaymentBytes))
+	for _, content := range []*chain.Payment{large, g.signCall(2)} {
+		g.Submit(g.now, &chainview.Submission{Payment: content, Timeout: time.Second, ConnectionID: 1})
+	}
+	last := g.submit(g.signCall(3), 1)
+	require.Equal(t, []stage{stageSent, stageQueued}, []stage{g.tracker.byHash[large.Hash].stage, last.stage})
 }

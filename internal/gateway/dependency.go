@@ -6,7 +6,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -14,7 +13,8 @@ import (
 //
 // Small payments overtake large ones, at the gateway and at the leader. One that needs the funds or the nonce of a payment that it
 // has overtaken is refused, and must be sent again after that payment, to get the outcome that it has in arrival order. It is then late
-// itself. So the index holds the clients' large payments, and all that arrive while it is not empty of large ones.
+// itself. So the index holds the clients' large payments, and all that arrive while it is not empty of large ones,
+// or of overtaking ones of their connection (overtaking.go).
 //
 // The receiver and the nonce find the dependencies of plain transfers among all clients. What the calls of an envelope
 // or a function provide depends on the state, so a payment may also depend on any earlier one of its own connection.
@@ -24,6 +24,9 @@ type dependencyIndex struct {
 	byNonce      map[uint64][]uint64
 	byConnection map[uint64]*connectionOrders
 	largeCount   int
+	// overtakingCount is the size of all overtakingOrders. passCount counts the calls of takeBlockedPayments.
+	overtakingCount int
+	passCount       uint64
 }
 
 // connectionOrders holds the indexed payments of one connection.
@@ -33,6 +36,7 @@ type connectionOrders struct {
 	orders, largeOrders []uint64
 	// sequencedCount counts those that have left for the chain.
 	sequencedCount int
+	overtaking     overtakingOrders
 }
 
 // connectionMember is the state of one payment of a connectionOrders.
@@ -44,6 +48,10 @@ type connectionMember struct {
 	seenCount int
 	// wasSentAfterLarge is set once a copy has followed all earlier large payments of the connection.
 	wasSentAfterLarge bool
+	// isOvertaking is set if connection.overtaking holds the payment.
+	isOvertaking bool
+	// blockedAt is when the payment last waited for an overtaking one.
+	blockedAt monotime.Time
 }
 
 func newDependencyIndex() dependencyIndex {
@@ -90,7 +98,8 @@ func (d *dependencyIndex) add(p *payment, connectionID uint64) {
 	if p.isLarge {
 		d.largeCount++
 	}
-	if p.isIndexed = d.largeCount > 0; p.isIndexed {
+	p.isIndexed = d.largeCount > 0 || d.hasOvertaking(connectionID)
+	if p.isIndexed {
 		d.byReceiver[p.To], d.byNonce[p.Nonce] = append(d.byReceiver[p.To], p.order), append(d.byNonce[p.Nonce], p.order)
 	}
 	if !p.isIndexed || connectionID == 0 {
@@ -122,6 +131,7 @@ func (d *dependencyIndex) remove(p *payment) {
 	if p.inConnection == nil {
 		return
 	}
+	d.removeOvertaking(p)
 	connection := p.inConnection.connection
 	p.inConnection = nil
 	connection.orders = deleteOrder(connection.orders, p.order)
@@ -168,7 +178,7 @@ func (p *payment) dependsOnMoreThanTheAccount() bool {
 	if p.refusal.Code == wire.RefusalNonceTooHigh {
 		return !p.UsesAccountNonce()
 	}
-	return p.refusal.Code == wire.RefusalInsufficientFunds && (p.IsEnvelope() || contract.IsReserved(&p.To))
+	return p.refusal.Code == wire.RefusalInsufficientFunds && p.hasCalls()
 }
 
 // isRefusalOutdated reports whether the sender's nonce or funds, whichever the refusal of p was for, have risen since. The view holds the refusal's position.

@@ -21,6 +21,9 @@ func (t *tracker) handleParked(now monotime.Time, leader uint8, parked wire.Park
 	isFirst = p.parkedAt == 0
 	p.reportedSender, p.leader, p.hasFailedRoute = parked.Sender, leader, false
 	t.setParkedTime(p, now)
+	if p.inConnection != nil {
+		p.inConnection.connection.overtaking.hasParked = true
+	}
 	t.handleDequeued(now, parked.Hash)
 	return isFirst
 }

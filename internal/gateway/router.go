@@ -17,7 +17,8 @@ import (
 //  2. Under heavy load, activateRoutes starts the route probes, and each Submit takes the route that the routeTable selects.
 //  3. probeRoutes returns the payments of a failed route to the tracker's queue.
 //
-// Invariants: payments leave in the order of the queue, but for those that wait for a quorum. No Submit mixes abandoned payments with those of clients.
+// Invariants: payments leave in the order of the queue, but for those that wait for a quorum or for an overtaking
+// payment of their connection. No Submit mixes abandoned payments with those of clients.
 type router struct {
 	*localNode
 	upstream *upstream
@@ -54,6 +55,11 @@ func (r *router) sendQueued(now monotime.Time) {
 	if now > r.upstream.getForwardingExpiry() {
 		held := r.takeHeldPayments()
 		defer func() { t.queued = append(held, t.queued...) }()
+	}
+	if len(t.dependencies.byConnection) > 0 {
+		if blocked := t.takeBlockedPayments(now); len(blocked) > 0 {
+			defer func() { t.queued = append(t.queued, blocked...) }()
+		}
 	}
 	leader, nextHop := r.upstream.findRoutingLeader(now)
 	isRouted := nextHop != wire.NoProducer && r.activateRoutes(now, leader, nextHop)

@@ -40,6 +40,9 @@ func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 			return true
 		}
 		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
+		if p.inConnection != nil {
+			waitingSince = max(waitingSince, p.inConnection.blockedAt)
+		}
 		if p.stage == stageHeld || p.stage == stageBuffered {
 			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))
 		}

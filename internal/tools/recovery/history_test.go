@@ -25,6 +25,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 	"github.com/zamora-pay/zanzibar/internal/tools/recovery/planner"
 )
 
@@ -169,6 +170,13 @@ func TestPlanIsNotAppliedWhileAnotherClusterWritesTheStorage(t *testing.T) {
 // planFromStorage uploads a chain and its snapshot at height, deletes the objects of lostBlocks, and plans without any
 // producer. The brokers have only the first blocks.
 func (d *disks) planFromStorage(height uint64, lostBlocks ...uint64) (*planner.Report, error) {
+	return d.planFromDamagedStorage(height, os.Remove, lostBlocks...)
+}
+
+// planFromDamagedStorage is planFromStorage with damageObject in place of the deletion.
+func (d *disks) planFromDamagedStorage(
+	height uint64, damageObject func(path string) error, lostBlocks ...uint64,
+) (*planner.Report, error) {
 	node, storage := d.loadKeys(), d.createStorage()
 	d.branch.SealUntil(height + 1)
 	path, accounts := filepath.Join(d.TempDir(), "snapshot"), d.branch.CloneAccounts()
@@ -184,7 +192,7 @@ func (d *disks) planFromStorage(height uint64, lostBlocks ...uint64) (*planner.R
 		name := history.FormatSegmentName(history.Range{First: number, Last: number})
 		paths, err := filepath.Glob(filepath.Join(strings.TrimPrefix(node.HistoryURL, "file://"), "*/blocks/*", name))
 		require.NoError(d, err)
-		require.NoError(d, os.Remove(paths[0]))
+		require.NoError(d, damageObject(paths[0]))
 	}
 	node.DataDirectory = d.TempDir()
 	_, err := d.evidence.CollectHistory(d.Context(), node)
@@ -224,4 +232,17 @@ func TestPlanIsAppliedWithoutTheObjectOfItsSnapshotsBlock(t *testing.T) {
 	require.NoError(t, err)
 	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
 	require.NoError(t, err)
+}
+
+func truncateObject(path string) error { return os.Truncate(path, 0) }
+
+func TestPlanRegainsABlockWhoseObjectIsCorrupt(t *testing.T) {
+	report, err := createDisks(t).planFromDamagedStorage(3, truncateObject, 2)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "loss-79", func() error {
+		if !report.RegainedBlocks.Covers(2, 2) {
+			return errors.New("RegainedBlocks lacks block 2")
+		}
+		return nil
+	})
 }

@@ -1,0 +1,42 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
+)
+
+// createForkScenario returns a chain that a recovery has forked after block 3, and that ends at block 7. The only
+// source with entries is the storage, which has the replaced chain as final up to block 13.
+func createForkScenario(t *testing.T) (*scenario, *chainfixture.Branch) {
+	s, replaced := newScenario(t)
+	current := replaced.Fork(addBlocks(replaced, 3))
+	seal := addBlocks(replaced, 10)
+	storage := s.addSource(wire.NodeID{})
+	storage.IsStorage, storage.Fence, storage.Final = true, 0, seal.Position()
+	storage.FinalityCertificates = []chain.FinalityCertificate{s.network.SignFinality(chain.SummarizeBlock(seal), 0, 1)}
+	addEntries(replaced.Entries[1:], storage)
+	current.OpenEpoch(chain.GetNextGenerationEpoch(0, testFence-1000) + 1)
+	addBlocks(current, 4)
+	return s, current
+}
+
+func TestFinalBlockOfAReplacedChainIsNoRoot(t *testing.T) {
+	s, current := createForkScenario(t)
+	addEntries(current.Entries[1:], s.brokers...)
+	s.AcceptLossAfter = new(uint64(7))
+	plan, err := Build(s.Input)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "loss-78", func() error {
+		if plan.Best != current.Head().Position() {
+			return fmt.Errorf("the plan has Best %s of the replaced chain", plan.Best)
+		}
+		return nil
+	})
+}

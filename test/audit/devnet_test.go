@@ -61,14 +61,31 @@ func runCommand(ctx context.Context, arguments ...string) error {
 func reserveBasePort(t *testing.T) (basePort int) {
 	require.Eventually(t, func() bool {
 		for basePort = firstBasePort; basePort <= lastBasePort; basePort += portCount {
-			if lock, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+portCount-1)); err == nil {
+			lock, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+portCount-1))
+			if err != nil {
+				continue
+			}
+			if isRangeFree(basePort) {
 				t.Cleanup(func() { lock.Close() })
 				return true
 			}
+			lock.Close()
 		}
 		return false
 	}, 5*time.Minute, time.Second, "no port range is free")
 	return basePort
+}
+
+// isRangeFree probes the ports below the lock, because a devnet that no test has started takes no lock.
+func isRangeFree(basePort int) bool {
+	for port := basePort; port < basePort+portCount-1; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
 }
 
 type devnetCluster struct {

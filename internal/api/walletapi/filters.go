@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -38,9 +39,10 @@ const (
 	maxFilterObjectBytes = 400 << 10
 	// maxFilterCallCount bounds the calls that wait for a quorum's cursor.
 	maxFilterCallCount = 16
-	// confirmationWait is how long a poll waits for the confirmation of the previous one, and how long a node repeats a
-	// confirmation that has failed. Both try every confirmationRetryDelay.
+	// confirmationWait is how long a poll waits for the confirmation of the previous one, and confirmationTimeout how
+	// long a node repeats one that has failed: the libraries poll every 4 s. Both try every confirmationRetryDelay.
 	confirmationWait       = time.Second
+	confirmationTimeout    = 5 * time.Second
 	confirmationRetryDelay = 50 * time.Millisecond
 )
 
@@ -278,9 +280,18 @@ func withConfirmation(cursors chainview.FilterCursors, poll jsonrpc.Handler) jso
 }
 
 // withQuorumCheck refuses a poll on a light gateway that could not confirm it, although its replica may reach the producers.
+// Concurrent polls share one check.
 func withQuorumCheck(cursors chainview.FilterCursors, forward jsonrpc.Handler) jsonrpc.Handler {
+	var checks singleflight.Group
 	return func(call *jsonrpc.Call) ([]byte, error) {
-		_, err := cursors.MergeFilterCursor(call.Context(), chainview.FilterKey{}, chainview.FilterCursor{})
+		id, err := parseFilterID(call)
+		if err != nil {
+			return nil, err
+		}
+		// A key without a cursor would wait for all producers.
+		_, err, _ = checks.Do("", func() (any, error) {
+			return cursors.MergeFilterCursor(context.Background(), id.Key, chainview.FilterCursor{})
+		})
 		if errors.Is(err, chainview.ErrUnavailable) {
 			return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "%v", err)
 		}
@@ -289,7 +300,7 @@ func withQuorumCheck(cursors chainview.FilterCursors, forward jsonrpc.Handler) j
 }
 
 func confirmLogs(cursors chainview.FilterCursors, key chainview.FilterKey, block uint64) {
-	for deadline := time.Now().Add(confirmationWait); time.Now().Before(deadline); time.Sleep(confirmationRetryDelay) {
+	for deadline := time.Now().Add(confirmationTimeout); time.Now().Before(deadline); time.Sleep(confirmationRetryDelay) {
 		_, err := cursors.MergeFilterCursor(context.Background(), key, chainview.FilterCursor{ConfirmedBlock: block})
 		if err == nil {
 			return

@@ -7,11 +7,14 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
@@ -215,6 +218,29 @@ func checkLightGatewayWithoutAQuorumForwardsNoPoll(t *testing.T, version chain.P
 	requireError(t, f.connect(1, "").Call(nil, methodGetFilterChanges, id), jsonrpc.CodeUnavailable, "unavailable")
 	lightCursors.failure.Store(nil)
 	f.requirePoll(f.connect(1, ""), id)
+}
+
+func TestConcurrentPollsOfALightGatewayShareOneQuorumCheck(t *testing.T) {
+	const pollCount = 8
+	f := startFilterTest(t, chain.ProtocolVersion2)
+	id := f.install(map[string]any{})
+	var activeCount atomic.Int64
+	f.cursors.beforeMerge.Store(new(func(chainview.FilterCursor) {
+		defer activeCount.Add(-1)
+		assert.EqualValues(t, 1, activeCount.Add(1), "checks in progress")
+		time.Sleep(50 * time.Millisecond)
+	}))
+	server := jsonrpc.NewServer(jsonrpc.Options{})
+	server.Handle(methodGetFilterChanges, access.RuleAddress, withQuorumCheck(&f.cursors, func(*jsonrpc.Call) ([]byte, error) {
+		return emptyList, nil
+	}))
+	f.addresses[1] = serveOnLoopback(t, server)
+	var polls sync.WaitGroup
+	for range pollCount {
+		client := f.connect(1, "")
+		polls.Go(func() { assert.NoError(t, client.Call(nil, methodGetFilterChanges, id)) })
+	}
+	polls.Wait()
 }
 
 func TestKnownIssueLostConfirmationRepeatsLogs(t *testing.T) {

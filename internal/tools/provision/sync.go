@@ -89,11 +89,19 @@ func (e *topologyEdits) checkUnambiguous() (problems error) {
 	if !e.isSyncedUnknown {
 		return nil
 	}
+	// listFields omits an empty list, but one in the topology is a value.
+	isEmptied := map[string]bool{
+		"trusted_proxies": e.current.TrustedProxies != nil && len(e.current.TrustedProxies) == 0,
+		"allowed_origins": e.current.AllowedOrigins != nil && len(e.current.AllowedOrigins) == 0,
+	}
 	for _, node := range e.current.ListNodes() {
 		actual, actualErr := e.readFields(node)
 		current, currentErr := listFields(e.current.BuildConfiguration(node))
 		problems = errors.Join(problems, actualErr, currentErr)
 		for _, name := range copiedFieldNames {
+			if values, _ := actual[name].([]any); isEmptied[name] && len(values) > 0 && current != nil {
+				current[name] = []any{}
+			}
 			// A node refuses to start without read_access, and names set-access.
 			isComparable := actual != nil && current[name] != nil && (name != "read_access" || actual[name] != nil)
 			if isComparable && !reflect.DeepEqual(current[name], actual[name]) {

@@ -81,6 +81,15 @@ func TestBundlesOfAnEarlierReleaseThatContradictTheTopologyAreRefused(t *testing
 	}
 }
 
+func TestEmptyListInTheTopologyOfAnEarlierReleaseIsNotIgnored(t *testing.T) {
+	directory := createDeployment(t)
+	require.NoError(t, os.Remove(filepath.Join(directory, "topology.synced.toml")))
+	replaceText(t, getConfigurationPath(directory, wire.Gateway(0)), "", "trusted_proxies = ['10.0.0.9']\n")
+	replaceText(t, filepath.Join(directory, provision.TopologyName), "", "trusted_proxies = []\n")
+	_, err := provision.SyncTopology(directory, false)
+	require.ErrorContains(t, err, "trusted_proxies")
+}
+
 func TestFieldThatOnlyABundleOfAnEarlierReleaseHasIsKept(t *testing.T) {
 	directory := createDeployment(t)
 	require.NoError(t, os.Remove(filepath.Join(directory, "topology.synced.toml")))

@@ -81,6 +81,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-75 | fixed | [with all producers lost, a recovery dropped a block that only the brokers had](bugs/loss-75-recovery-drops-a-block-of-the-brokers.md) |
 | loss-76 | fixed | [activating protocol version 3 made the stored snapshots of df36867a unusable](bugs/loss-76-activation-discards-unsigned-snapshots.md) |
 | loss-77 | fixed | [a replaced chain's snapshot hid the storage's blocks from a second recovery](bugs/loss-77-replaced-snapshot-hides-the-recovered-chain.md) |
+| loss-78 | fixed | [a second recovery restored the replaced chain, and lost final blocks below `--accept-loss-after`](bugs/loss-78-recovery-restores-a-replaced-chain.md) |
+| loss-79 | fixed | [a recovery counted a corrupt object as a stored block, and dropped the brokers' copy](bugs/loss-79-recovery-counts-a-corrupt-object.md) |
 | security-1 | fixed | [one request ends any node](bugs/security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](bugs/security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](bugs/security-3-unrecorded-key-change.md) |
@@ -307,6 +309,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | api-49 | fixed | [a redacted refusal of a sponsor's signature read as permanent](bugs/api-49-redaction-makes-a-refusal-permanent.md) |
 | api-50 | fixed | [an intent ID served as a second transaction hash](bugs/api-50-intent-id-is-a-second-hash.md) |
 | api-51 | fixed | [the payer of a hold read its capture as a payment to itself](bugs/api-51-capture-reads-as-income.md) |
+| api-53 | **open** | [a later payment passed a small one that waited for a large one](bugs/api-53-later-payment-passes-a-waiting-one.md) |
+| api-54 | fixed | [a gateway of df36867a missed the logs of a numeric hold ID](bugs/api-54-old-gateway-misses-hold-logs.md) |
 | api-55 | fixed | [a crowded response budget was exceeded, and closed a client that read](bugs/api-55-crowded-response-budget.md) |
 | api-56 | fixed | [during a flood, honest payments out of nonce order waited 2 to 4 s or were refused](bugs/api-56-flood-probe-holds-its-predecessor.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](bugs/client-1-payouts-frozen-gateway.md) |
@@ -435,6 +439,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-124 | **open** | [a cut of one gateway made listeners get deposits twice](bugs/client-124-failed-cursor-write-repeats-logs.md) |
 | client-125 | **open** | [before protocol version 3, the webhook ID of a capture does not follow its transfers](bugs/client-125-webhook-id-before-activation.md) |
 | client-126 | fixed | [a delegated payment was sequenced with its delegate's origin](bugs/client-126-delegated-origin-lost.md) |
+| client-127 | fixed | [with 500 listeners at a light gateway, some got no deposit](bugs/client-127-quorum-checks-starve-listeners.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](bugs/ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](bugs/ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](bugs/ops-3-deleted-directory.md) |
@@ -498,6 +503,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-61 | fixed | [`change list` named two of three approvers](bugs/ops-61-change-list-omits-an-approver.md) |
 | ops-62 | fixed | [after the removal of the last light gateway, the deployment functions refused](bugs/ops-62-removed-light-gateway-blocks-restarts.md) |
 | ops-63 | fixed | [`recover apply` refused if the storage lacked the block of its snapshot](bugs/ops-63-apply-needs-the-object-of-its-base.md) |
+| ops-64 | fixed | [the first `init sync` ignored an emptied `trusted_proxies` or `allowed_origins`](bugs/ops-64-emptied-list-is-ignored.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](bugs/test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](bugs/test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](bugs/test-3-checks-of-promises-3-and-4.md) |

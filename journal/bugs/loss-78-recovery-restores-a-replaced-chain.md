@@ -4,4 +4,8 @@
 
 **Cause.** Only snapshots were compared with the entries of a later generation. Any source's final block could be the root, and the accepted loss was compared only with the last kept block.
 
-**Test.** `TestFinalBlockOfAReplacedChainIsNoRoot`.
+**Fix.** A final seal is no root if the usable chain of a later generation lacks it. If that generation's entries do not connect and contradict the kept blocks, the accepted loss is bounded by the fork, or by block 0 if the fork is unknown.
+
+**Tests.** `TestFinalBlockOfAReplacedChainIsNoRoot` and `TestAcceptedLossIsBoundedByADisconnectedLaterGeneration`.
+
+**Limit.** If the later generation's remaining entries all lie above the replaced chain's height, nothing shows the fork, and the plan reports only the gap after that height.

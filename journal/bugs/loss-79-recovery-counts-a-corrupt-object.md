@@ -4,4 +4,8 @@
 
 **Cause.** The collection took the [listing of the storage](loss-73-recovery-assumes-a-complete-storage.md) for its blocks, and the plan regains only those that the storage lacks.
 
-**Test.** `TestPlanRegainsABlockWhoseObjectIsCorrupt`.
+**Fix.** The collection reads the newest listed objects, and treats an unreadable one like a deleted one. `apply` does the same for the blocks that it would otherwise require from a backup or a disk.
+
+**Tests.** `TestPlanRegainsABlockWhoseObjectIsCorrupt`, `TestPlanRefusesACorruptObjectWithoutAnotherCopy` and `TestBackupIsRequiredForACorruptObject`.
+
+**Cost and limit.** Each check reads up to 65,536 objects or 1 GiB, which exceeds a broker's default retention of 64 MiB. An older corrupt object still counts as stored.

@@ -51,7 +51,13 @@ func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Colle
 		if err != nil {
 			return fmt.Errorf("list the object storage: %w", err)
 		}
-		c.Blocks = c.Blocks.Merge(earlier)
+		unreadable, err := storage.FindUnreadableBlocks(ctx, earlier)
+		if err != nil {
+			return fmt.Errorf("read the object storage: %w", err)
+		} else if len(unreadable) > 0 {
+			e.Logger.Warn("unreadable objects are left out", "blocks", planner.FormatBlocks(unreadable))
+		}
+		c.Blocks = c.Blocks.Merge(earlier.Subtract(unreadable))
 		return c.addDetachedBlocks(storage, extraction.Height+1)
 	})
 }
@@ -151,7 +157,7 @@ func (e Evidence) checkRequiredBlocks(
 	return err
 }
 
-// subtractStoredBlocks returns those of blocks that the object storage of node lacks.
+// subtractStoredBlocks returns those of blocks that the object storage of node lacks, or has only as unreadable objects.
 func subtractStoredBlocks(
 	ctx context.Context, node *config.Node, blocks history.Coverage,
 ) (missing history.Coverage, _ error) {
@@ -169,7 +175,11 @@ func subtractStoredBlocks(
 		}
 		missing = missing.Merge(history.Coverage{required}.Subtract(stored))
 	}
-	return missing, nil
+	unreadable, err := storage.FindUnreadableBlocks(ctx, blocks.Subtract(missing))
+	if err != nil {
+		return nil, fmt.Errorf("read the %s in the object storage: %w", planner.FormatBlocks(blocks), err)
+	}
+	return missing.Merge(unreadable), nil
 }
 
 // checkStorageIsIdle fails if the object storage has gained a final block beyond the plan. The chain that wrote it is

@@ -25,7 +25,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 	"github.com/zamora-pay/zanzibar/internal/tools/recovery/planner"
 )
 
@@ -239,10 +238,24 @@ func truncateObject(path string) error { return os.Truncate(path, 0) }
 func TestPlanRegainsABlockWhoseObjectIsCorrupt(t *testing.T) {
 	report, err := createDisks(t).planFromDamagedStorage(3, truncateObject, 2)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "loss-79", func() error {
-		if !report.RegainedBlocks.Covers(2, 2) {
-			return errors.New("RegainedBlocks lacks block 2")
-		}
-		return nil
-	})
+	require.Equal(t, history.Coverage{{First: 2, Last: 2}}, report.RegainedBlocks)
+}
+
+func TestPlanRefusesACorruptObjectWithoutAnotherCopy(t *testing.T) {
+	_, err := createDisks(t).planFromDamagedStorage(20, func(path string) error {
+		contents, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(path, make([]byte, len(contents)), 0o600))
+	}, 10)
+	require.ErrorContains(t, err, "no source has the final blocks 10 to 10")
+}
+
+func TestBackupIsRequiredForACorruptObject(t *testing.T) {
+	d := createDisks(t)
+	d.branch.SealUntil(16)
+	_, err := d.evidence.CollectBackup(t.Context(), d.network.Genesis, d.writeBackup())
+	require.NoError(t, err)
+	_, err = d.planFromDamagedStorage(20, truncateObject, 10)
+	require.NoError(t, err)
+	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
+	require.ErrorContains(t, err, "only a backup has the blocks 10 to 10")
 }

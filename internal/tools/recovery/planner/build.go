@@ -94,9 +94,15 @@ func (p *Plan) loadBase() (*ledger.Ledger, error) {
 func (p *Plan) selectChain() {
 	g := p.graph
 	p.root = g.base
+	current := g.traceCurrentChain()
+	currentGeneration := chain.GetGeneration(current.getTip().position.Epoch)
 	for _, source := range p.input.Sources {
 		v := g.vertices[source.Final.Hash]
-		if v != nil && source.provesFinal(v) && v.isUsable() && v.position.Outranks(p.root.position) {
+		if v == nil || chain.GetGeneration(v.position.Epoch) < currentGeneration && !current.contains(v.position) {
+			// An earlier recovery has replaced a seal that the later generation lacks.
+			continue
+		}
+		if source.provesFinal(v) && v.isUsable() && v.position.Outranks(p.root.position) {
 			p.root = v
 		}
 	}

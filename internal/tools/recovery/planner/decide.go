@@ -115,6 +115,7 @@ func (p *Plan) checkLosses() error {
 		}
 	}
 	if trusted != nil {
+		p.ReplacedBlock = p.findReplacedBlock(trusted)
 		holder := trusted.copies[0].source.GetName()
 		addLoss(cmp.Or(trusted.defect, ErrGap), Loss{Evidence: holder + " holds an entry", Position: trusted.position})
 	}
@@ -163,6 +164,9 @@ func (p *Plan) checkLosses() error {
 	// The flag accepts all of them, so none may hide behind a source that the operator knows to be gone.
 	for index := 1; index < len(p.Losses) && p.Losses[index-1].Position.Block == 0; index++ {
 		losses = append(losses, p.Losses[index].String())
+	}
+	if p.ReplacedBlock > 0 {
+		losses = append(losses, fmt.Sprintf("an earlier recovery may have replaced the blocks from %d on", p.ReplacedBlock))
 	}
 	return fmt.Errorf("%w: %s, and the recovered chain ends after block %d; %s, or give --accept-loss-after %d",
 		reason, strings.Join(losses, ", "), p.KeptBlock, remedy, p.getLosslessHeight())

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // createForkScenario returns a chain that a recovery has forked after block 3, and that ends at block 7. The only
@@ -30,13 +28,19 @@ func createForkScenario(t *testing.T) (*scenario, *chainfixture.Branch) {
 func TestFinalBlockOfAReplacedChainIsNoRoot(t *testing.T) {
 	s, current := createForkScenario(t)
 	addEntries(current.Entries[1:], s.brokers...)
+	s.AcceptLossAfter = new(uint64(13))
+	s.requireRefusal(ErrGap, "--accept-loss-after 7")
 	s.AcceptLossAfter = new(uint64(7))
-	plan, err := Build(s.Input)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "loss-78", func() error {
-		if plan.Best != current.Head().Position() {
-			return fmt.Errorf("the plan has Best %s of the replaced chain", plan.Best)
-		}
-		return nil
-	})
+	plan := s.requirePlan()
+	require.Equal(t, current.Head().Position(), plan.Tip)
+	require.Equal(t, current.Head().Hash, s.auditDisk(plan, 1)[7].SealEntry().Hash)
+}
+
+func TestAcceptedLossIsBoundedByADisconnectedLaterGeneration(t *testing.T) {
+	s, current := createForkScenario(t)
+	addEntries(current.Blocks[7].Entries, s.brokers...)
+	s.AcceptLossAfter = new(uint64(13))
+	s.requireRefusal(ErrGap, "--accept-loss-after 0")
+	s.AcceptLossAfter = new(uint64(0))
+	require.Contains(t, s.requirePlan().String(), "Guarantee: none after block 0.")
 }

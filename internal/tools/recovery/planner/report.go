@@ -29,6 +29,9 @@ type Report struct {
 	// nothing has.
 	RegainedBlocks archived.Coverage `json:"regainedBlocks,omitempty"`
 	MissingBlocks  archived.Coverage `json:"missingBlocks,omitempty"`
+	// ReplacedBlock is the first block of Best that an earlier recovery may have replaced, or 0. The entries of that
+	// recovery's generation are not usable.
+	ReplacedBlock uint64 `json:"replacedBlock,omitempty"`
 	// KeptBlock is the newest sealed block of Best.
 	KeptBlock uint64 `json:"keptBlock"`
 	// Height is the block up to which each producer seals blocks with a void mark on Tip.
@@ -57,10 +60,14 @@ type Report struct {
 
 // getLosslessHeight returns the block up to which the chain lacks nothing that it retains.
 func (r *Report) getLosslessHeight() uint64 {
+	height := r.KeptBlock
 	if len(r.MissingBlocks) > 0 {
-		return r.MissingBlocks[0].First - 1
+		height = r.MissingBlocks[0].First - 1
 	}
-	return r.KeptBlock
+	if r.ReplacedBlock > 0 {
+		height = min(height, r.ReplacedBlock-1)
+	}
+	return height
 }
 
 // SourceReport describes one node, or the backups.

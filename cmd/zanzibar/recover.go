@@ -81,9 +81,18 @@ func newCollectCommand() *cobra.Command {
 		false,
 		"collect the object storage of this producer instead of the node",
 	)
+	maxSnapshotBlock := command.Flags().Uint64(
+		"max-snapshot-block", 0, "with --history, ignore the snapshots after this `block`, if the plan asks for that")
 	command.MarkFlagsMutuallyExclusive("backup", "history")
 	return withNodeAndEvidence(command, config.LoadWithoutKeys,
 		func(node *config.Node, evidence recovery.Evidence) error {
+			if command.Flags().Changed("max-snapshot-block") {
+				if !*isHistory {
+					return errors.New("--max-snapshot-block requires --history")
+				}
+				collection, err := evidence.CollectHistoryFromSnapshot(command.Context(), node, *maxSnapshotBlock)
+				return printCollection(command, collection, err)
+			}
 			if *isHistory {
 				collection, err := evidence.CollectHistory(command.Context(), node)
 				return printCollection(command, collection, err)

@@ -65,6 +65,13 @@ type Extraction struct {
 // ExtractNewest writes into directory the part of an archive that gives the newest state: the newest authentic
 // snapshot, and the signed blocks that follow it. It needs the memory of one ledger.
 func (s *Store) ExtractNewest(ctx context.Context, directory string, logger *slog.Logger) (Extraction, error) {
+	return s.ExtractFromSnapshot(ctx, directory, math.MaxUint64, logger)
+}
+
+// ExtractFromSnapshot is ExtractNewest without the snapshots above maxSnapshotBlock.
+func (s *Store) ExtractFromSnapshot(
+	ctx context.Context, directory string, maxSnapshotBlock uint64, logger *slog.Logger,
+) (Extraction, error) {
 	for _, name := range []string{datadir.SnapshotsName, datadir.BlocksName} {
 		if err := diskio.CreateDirectory(filepath.Join(directory, name)); err != nil {
 			return Extraction{}, err
@@ -75,6 +82,9 @@ func (s *Store) ExtractNewest(ctx context.Context, directory string, logger *slo
 		return Extraction{}, err
 	}
 	for _, id := range ids {
+		if id.Height > maxSnapshotBlock {
+			continue
+		}
 		path := filepath.Join(directory, datadir.SnapshotsName, fmt.Sprintf(datadir.SnapshotNameFormat, id.Height))
 		seal, schedule, err := s.extractSnapshot(ctx, id, path)
 		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrAbsent) {

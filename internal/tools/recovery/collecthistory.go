@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -22,6 +23,14 @@ const detachedPageBlockCount = 1000
 
 // CollectHistory copies the newest state of the object storage of a producer. The plan treats it like a backup.
 func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Collection, error) {
+	return e.CollectHistoryFromSnapshot(ctx, node, math.MaxUint64)
+}
+
+// CollectHistoryFromSnapshot is CollectHistory without the snapshots above maxSnapshotBlock. Only the plan can tell
+// that a snapshot is of a chain that a recovery has replaced while the storage was unreachable.
+func (e Evidence) CollectHistoryFromSnapshot(
+	ctx context.Context, node *config.Node, maxSnapshotBlock uint64,
+) (*Collection, error) {
 	storage, err := node.OpenHistory()
 	if err != nil {
 		return nil, err
@@ -33,7 +42,7 @@ func (e Evidence) CollectHistory(ctx context.Context, node *config.Node) (*Colle
 			return err
 		}
 		defer os.RemoveAll(extracted)
-		extraction, err := storage.ExtractNewest(ctx, extracted, e.Logger)
+		extraction, err := storage.ExtractFromSnapshot(ctx, extracted, maxSnapshotBlock, e.Logger)
 		if err != nil {
 			return fmt.Errorf("read the object storage: %w", err)
 		}

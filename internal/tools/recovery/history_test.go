@@ -259,3 +259,15 @@ func TestBackupIsRequiredForACorruptObject(t *testing.T) {
 	_, err = d.evidence.Apply(t.Context(), d.nodes["producer-0"], testTime)
 	require.ErrorContains(t, err, "only a backup has the blocks 10 to 10")
 }
+
+func TestCollectionIgnoresSnapshotsAboveTheMaximum(t *testing.T) {
+	d := createDisks(t)
+	_, err := d.planFromStorage(20)
+	require.NoError(t, err)
+	for maxSnapshotBlock, expectedBlock := range map[uint64]uint64{19: 0, 20: 20} {
+		collection, err := d.evidence.CollectHistoryFromSnapshot(t.Context(), d.nodes["producer-0"], maxSnapshotBlock)
+		require.NoError(t, err)
+		require.Equal(t, expectedBlock, collection.Snapshot.Block)
+		require.EqualValues(t, 22, collection.GreatestBlock)
+	}
+}

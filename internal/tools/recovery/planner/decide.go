@@ -153,10 +153,14 @@ func (p *Plan) checkLosses() error {
 		return nil
 	}
 	remedy := "collect more evidence"
+	replacedSnapshotBlock := p.findReplacedSnapshotBlock()
 	if errors.Is(reason, ErrChangeList) {
 		remedy = "give the list that was published last"
 	} else if errors.Is(reason, ErrUnreadSource) {
 		remedy = "collect it again"
+	} else if replacedSnapshotBlock > 0 {
+		remedy = fmt.Sprintf(`the storage's snapshot may be of a replaced chain, so run "zanzibar recover collect `+
+			`--history --max-snapshot-block %d"`, replacedSnapshotBlock-1)
 	} else if p.Losses[0].IsUnproven {
 		remedy = "collect more evidence, name a gateway that is not compromised in --trust"
 	}

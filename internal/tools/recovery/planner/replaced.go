@@ -20,6 +20,22 @@ func (g *graph) traceCurrentChain() path {
 	return buildPath(best)
 }
 
+// findReplacedSnapshotBlock returns the block of the oldest collected snapshot of the object storage, if the chain
+// lacks that snapshot and a later generation exists. Otherwise it returns 0.
+func (p *Plan) findReplacedSnapshotBlock() uint64 {
+	var oldest *Source
+	for _, source := range p.input.Sources {
+		if source.IsStorage && (oldest == nil || source.Snapshot.Block < oldest.Snapshot.Block) {
+			oldest = source
+		}
+	}
+	if oldest == nil || oldest.Snapshot.Block <= p.Base.Block || p.path.contains(oldest.Snapshot) ||
+		chain.GetGeneration(oldest.Snapshot.Epoch) >= p.graph.usedGeneration {
+		return 0
+	}
+	return oldest.Snapshot.Block
+}
+
 // findReplacedBlock returns the first block up to KeptBlock that may differ in the chain of lost, or 0. lost is an entry
 // beyond best, and counts only if it is of a later generation.
 func (p *Plan) findReplacedBlock(lost *vertex) uint64 {

@@ -44,3 +44,21 @@ func TestAcceptedLossIsBoundedByADisconnectedLaterGeneration(t *testing.T) {
 	s.AcceptLossAfter = new(uint64(0))
 	require.Contains(t, s.requirePlan().String(), "Guarantee: none after block 0.")
 }
+
+func TestRefusalAsksForASnapshotBeforeTheReplacedOne(t *testing.T) {
+	s, replaced := newScenario(t)
+	current := replaced.Fork(addBlocks(replaced, 3))
+	forkIndex := len(current.Entries)
+	addBlocks(replaced, 10)
+	s.addBackup(replaced).IsStorage = true
+	current.OpenEpoch(chain.GetNextGenerationEpoch(0, testFence-1000) + 1)
+	addBlocks(current, 4)
+	addEntries(current.Entries[forkIndex:], s.brokers...)
+	s.AcceptLossAfter = new(uint64(7))
+	s.requireRefusal(ErrGap, "--max-snapshot-block 12")
+
+	earlier := s.addSource(wire.NodeID{})
+	earlier.IsStorage = true
+	addEntries(replaced.Entries[1:], earlier)
+	require.Equal(t, current.Head().Position(), s.requirePlan().Tip)
+}

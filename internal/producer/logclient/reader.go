@@ -148,6 +148,7 @@ func (c *Client) EstimateUnixTime(now monotime.Time) uint64 {
 // GetEvidence returns the view of the log for the gate. The result is valid until the next call of any method.
 func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
 	c.reader.evidence.IsFresh = now-c.reader.provenAt <= c.progressBound
+	c.reader.evidence.ProvenAt = c.reader.provenAt
 	c.reader.evidence.Tip = chain.Position{}
 	for index := range c.reader.views {
 		if view := &c.reader.views[index]; now-view.sentAt <= c.progressBound {

@@ -58,7 +58,7 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 	if !isTimedOut && !isSealLate && !isFirstSealLate {
 		return false
 	}
-	isAwaitingEntries := m.isCopying(now) || m.catchUp.IsCopyingLog(now)
+	isAwaitingEntries := m.isCopying(now) || m.catchUp.IsAwaitingLog(now)
 	return m.isUp() && !m.peers.HasResponsiveQuorum(now) && !isAwaitingEntries && m.ledger.IsPrepared(m.head.Tip())
 }
 

@@ -93,7 +93,7 @@ func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 		return m.sealAsFollower(m.ledger.GetAppliedSeal(), 0, reason)
 	}
 	_, source := m.election.FindQuorumSource(now)
-	if source != nil || m.isCopying(now) || m.catchUp.IsCopyingLog(now) {
+	if source != nil || m.isCopying(now) || m.catchUp.IsAwaitingLog(now) {
 		return m.sealAsFollower(m.head.Tip(), 0, reason)
 	}
 	return m.openSolo(now, reason)

@@ -49,6 +49,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.SealTimer.RecordProof(now, evidence.Proofs[producer])
 	}
 	m.catchUp.ObserveLogTip(now, evidence.Tip)
+	m.catchUp.ObserveLogRead(evidence.ProvenAt)
 	if !m.isUp() {
 		m.SealTimer.RestartDeadline(now)
 	}
@@ -124,6 +125,7 @@ func (m *Machine) updateStartup(now monotime.Time) {
 	pauseDuration := elapsed - m.stepDuration
 	if pauseDuration > m.timeouts.MinPauseDuration {
 		m.SealTimer.RecordPause(now)
+		m.catchUp.RecordPause(now)
 		m.SealTimer.PostponeDeadline(m.startup.GetEndTime())
 		m.wasPauseLong = pauseDuration > m.timeouts.Interval
 	}

@@ -1,15 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
-
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // runSurvivorAfterPause pauses a follower from pauseOffset to resumeOffset after a seal, and stops its peers 200 ms
 // before it resumes. Only the log can supply the entries of the pause, with logDelay in each direction.
-func runSurvivorAfterPause(t *testing.T, seed uint64, pauseOffset, resumeOffset, logDelay time.Duration) scenario {
+func runSurvivorAfterPause(t *testing.T, seed uint64, pauseOffset, resumeOffset, logDelay time.Duration) {
 	s := newScenario(t, seed, func(parameters *settings) { parameters.turnLength = 1000 })
 	survivor := s.findFollower()
 	peers := s.producers &^ survivor.toSet()
@@ -28,12 +27,17 @@ func runSurvivorAfterPause(t *testing.T, seed uint64, pauseOffset, resumeOffset,
 	s.advance(2500 * millisecond)
 	healDelay()
 	start()
-	s.finish()
-	return s
+	s.end()
 }
 
 func TestSurvivorReadsTheLogAfterAShortPause(t *testing.T) {
 	t.Parallel()
-	s := runSurvivorAfterPause(t, 1, 300*millisecond, 1100*millisecond, 0)
-	knownbug.ExpectFailure(t, "promise-73", func() error { return s.getExpectedViolation(CheckPosition) })
+	for seed, resumeOffset := range listMilliseconds(700, 950, 1100, 1280) {
+		for _, logDelay := range listMilliseconds(0, 20, 60) {
+			t.Run(fmt.Sprintf("resume at %s, log delay of %s", resumeOffset, logDelay), func(t *testing.T) {
+				t.Parallel()
+				runSurvivorAfterPause(t, uint64(seed), 300*millisecond, resumeOffset, logDelay)
+			})
+		}
+	}
 }

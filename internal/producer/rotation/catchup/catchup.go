@@ -23,6 +23,8 @@ type Monitor struct {
 	// logGapAt is since when the log has had a tip that the tree lacks, or 0. logTip is the greatest such tip.
 	logGapAt monotime.Time
 	logTip   chain.Position
+	// resumedAt is the end of the last pause of the process, or 0 once the log has answered a read from after it.
+	resumedAt monotime.Time
 }
 
 // New returns the monitor of tree.
@@ -54,6 +56,23 @@ func (m *Monitor) ObserveLogTip(now monotime.Time, tip chain.Position) {
 	case m.logGapAt == 0:
 		m.logGapAt = now
 	}
+}
+
+// RecordPause records a pause of the process that ended at now.
+func (m *Monitor) RecordPause(now monotime.Time) { m.resumedAt = now }
+
+// ObserveLogRead takes the send time of the newest read that a majority of the brokers have answered.
+func (m *Monitor) ObserveLogRead(sentAt monotime.Time) {
+	if sentAt >= m.resumedAt {
+		m.resumedAt = 0
+	}
+}
+
+// IsAwaitingLog is IsCopyingLog, and also holds after a pause until the log has reported what was preconfirmed
+// meanwhile, for at most MaxSealLateness.
+func (m *Monitor) IsAwaitingLog(now monotime.Time) bool {
+	isReadPending := m.resumedAt != 0 && now-m.resumedAt < m.timeouts.MaxSealLateness
+	return isReadPending || m.IsCopyingLog(now)
 }
 
 // IsCopyingLog reports whether the log is delivering entries that may be preconfirmed, which a solo epoch would void.

@@ -15,6 +15,8 @@ import (
 type Evidence struct {
 	// IsFresh is set if a majority of the brokers signed a recent nonce.
 	IsFresh bool
+	// ProvenAt is when the newest nonce that a majority of the brokers signed was sent, or 0.
+	ProvenAt monotime.Time
 	// Heartbeats holds each producer's newest heartbeat in the log, or nil, and SentAt its local date.
 	Heartbeats [membership.IndexLimit]*wire.Heartbeat
 	SentAt     [membership.IndexLimit]monotime.Time

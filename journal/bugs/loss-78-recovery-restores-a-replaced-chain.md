@@ -8,4 +8,6 @@
 
 **Tests.** `TestFinalBlockOfAReplacedChainIsNoRoot` and `TestAcceptedLossIsBoundedByADisconnectedLaterGeneration`.
 
-**Limit.** If the later generation's remaining entries all lie above the replaced chain's height, nothing shows the fork, and the plan reports only the gap after that height.
+**Second fix.** The first one saw no fork if the later generation's remaining entries all lay above the replaced chain's height. Any later generation that does not connect now bounds the accepted loss by block 0. `TestLaterGenerationAboveTheKeptBlocksMayHaveReplacedThem` failed before.
+
+**Cost.** The plan guarantees nothing in that case, even if the earlier recovery in fact kept those blocks.

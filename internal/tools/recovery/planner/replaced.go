@@ -47,11 +47,11 @@ func (p *Plan) findReplacedBlock(lost *vertex) uint64 {
 		oldest, parent = parent, p.graph.vertices[parent.parentHash]
 	}
 	switch {
-	case oldest.position.Block > p.KeptBlock:
-		return 0
 	case parent == nil:
 		// No evidence shows the block of the fork.
 		return 1
+	case oldest.position.Block > p.KeptBlock:
+		return 0
 	}
 	return oldest.position.Block
 }

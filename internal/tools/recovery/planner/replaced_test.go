@@ -45,6 +45,14 @@ func TestAcceptedLossIsBoundedByADisconnectedLaterGeneration(t *testing.T) {
 	require.Contains(t, s.requirePlan().String(), "Guarantee: none after block 0.")
 }
 
+func TestLaterGenerationAboveTheKeptBlocksMayHaveReplacedThem(t *testing.T) {
+	s, current := createForkScenario(t)
+	addBlocks(current, 10)
+	addEntries(current.Blocks[17].Entries, s.brokers...)
+	s.AcceptLossAfter = new(uint64(13))
+	s.requireRefusal(ErrGap, "--accept-loss-after 0")
+}
+
 func TestRefusalAsksForASnapshotBeforeTheReplacedOne(t *testing.T) {
 	s, replaced := newScenario(t)
 	current := replaced.Fork(addBlocks(replaced, 3))

@@ -83,6 +83,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-77 | fixed | [a replaced chain's snapshot hid the storage's blocks from a second recovery](bugs/loss-77-replaced-snapshot-hides-the-recovered-chain.md) |
 | loss-78 | fixed | [a second recovery restored the replaced chain, and lost final blocks below `--accept-loss-after`](bugs/loss-78-recovery-restores-a-replaced-chain.md) |
 | loss-79 | fixed | [a recovery counted a corrupt object as a stored block, and dropped the brokers' copy](bugs/loss-79-recovery-counts-a-corrupt-object.md) |
+| loss-80 | fixed | [a replaced chain's snapshot hid the storage's blocks if the storage returned only after a second loss](bugs/loss-80-replaced-snapshot-after-an-outage.md) |
 | security-1 | fixed | [one request ends any node](bugs/security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](bugs/security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](bugs/security-3-unrecorded-key-change.md) |
@@ -256,7 +257,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-70 | fixed | [a survivor went solo while the log was delivering committed entries](bugs/promise-70-survivor-leaves-a-delivering-log.md) |
 | promise-71 | **open** | [a backlog of large payments drains slowly](bugs/promise-71-slow-drain-of-large-payments.md) |
 | promise-72 | **open** | [a log that became slow starved the large payments](bugs/promise-72-slow-log-starves-large-payments.md) |
-| promise-73 | **open** | [a follower that resumed from a pause under 1 s voided preconfirmations that the log held](bugs/promise-73-short-pause.md) |
+| promise-73 | fixed | [a follower that resumed from a pause under 1 s voided preconfirmations that the log held](bugs/promise-73-short-pause.md) |
 | promise-74 | **open** | [the backlog of a slowdown of the links outlasts it by over 5 s](bugs/promise-74-backlog-outlasts-a-slowdown.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](bugs/api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](bugs/api-2-retention-removed.md) |
